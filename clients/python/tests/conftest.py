@@ -1,13 +1,18 @@
 import json
 import os
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import Any
+from wsgiref.types import WSGIApplication
 
+import httpx
 import pytest
 
-from waypoint import Session, WaypointError, _scope
+from waypoint import Session, WaypointError, _homes, _scope
 from waypoint._clock import Clock
+from waypoint.httpx import Transport
 from waypoint.testing import Fake
 
 
@@ -41,6 +46,11 @@ def no_clocks_of_other_tests() -> None:
 
 
 @pytest.fixture(autouse=True)
+def no_clients_of_other_tests() -> None:
+    _homes._open.clear()
+
+
+@pytest.fixture(autouse=True)
 def leaves_no_session_behind() -> Iterator[None]:
     """The test that leaks one fails, and not a later test."""
     before = _scope._top.set(None)
@@ -66,3 +76,31 @@ def fails(code: str) -> Iterator[None]:
     with pytest.raises(WaypointError) as caught:
         yield
     assert caught.value.code == code, caught.value
+
+
+Serve = Callable[[WSGIApplication], str]
+
+
+@pytest.fixture
+def serve() -> Iterator[Serve]:
+    from werkzeug.serving import make_server  # test_scope.py also runs where this is not installed
+
+    servers = []
+
+    def start(app: WSGIApplication) -> str:
+        servers.append(make_server("127.0.0.1", 0, app, threaded=True))
+        threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
+        return f"http://127.0.0.1:{servers[-1].server_port}"
+
+    yield start
+    for server in servers:
+        server.shutdown()
+
+
+@pytest.fixture(params=["requests", "httpx"])
+def caller(request: pytest.FixtureRequest, fake: Fake) -> Any:
+    if request.param == "requests":
+        import waypoint.requests  # likewise
+
+        return waypoint.requests.session(fake.client)
+    return httpx.Client(transport=Transport(fake.client), follow_redirects=True, timeout=60)

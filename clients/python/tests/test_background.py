@@ -9,7 +9,6 @@ from weakref import WeakSet
 
 import fastapi
 import pytest
-from conftest import fails
 from fastapi.responses import StreamingResponse
 from starlette.background import BackgroundTask
 
@@ -69,9 +68,8 @@ def test_task_may_write_while_the_body_is_on_its_way(fake: Fake, stream_reads: b
 
     async def database() -> AsyncIterator[None]:
         yield
-        if not stream_reads:
-            with Session.current().fork():
-                seen.append(await fake.async_client.get("k"))
+        with Session.current().fork():
+            seen.append(await fake.async_client.get("k"))
 
     site = Site(3, dependencies=[fastapi.Depends(database)])
     site.may_read.clear()
@@ -91,11 +89,7 @@ def test_task_may_write_while_the_body_is_on_its_way(fake: Fake, stream_reads: b
             site.may_read.set()
 
     site.app.get("/")(lambda: StreamingResponse(chunks(), background=BackgroundTask(afterwards)))
-    if stream_reads:
-        with fails("LATEWRITE"):
-            site.get()
-    else:
-        assert site.get() == b"ab" and seen == [b"v"]
+    assert site.get() == b"ab" and seen == [b"v"]
 
 
 def test_requests_that_inherit_each_others_contexts_do_not_pile_up() -> None:

@@ -111,18 +111,18 @@ def test_retries_do_not_grow_the_token() -> None:
         assert "." not in outcome(poll.delay())
 
 
-def test_chord_callback_must_join_its_branches() -> None:
+def test_chord_callback_sees_every_branch() -> None:
     with Session():
-        assert outcome(chord([write.si("a"), write.si("b")])(read.si("a"))) == "NOSESSION"
+        assert outcome(chord([write.si("a"), write.si("b")])(read.si("a"))) == "v"
         assert outcome(chord([write.si("c"), write.si("d")])(join_and_read.s(["c", "d"])))
 
 
-def test_error_handler_has_its_tasks_session_but_none_of_a_chords_branch() -> None:
+def test_error_handler_sees_its_task_and_every_branch_of_a_chord() -> None:
     with Session():
         (write.si("own") | decline.si().on_error(undo.s(key="own"))).delay()
         assert seen_by_handlers.get(timeout=60) == "v"
         chord([write.si("held"), decline.si()])(read.si("held").on_error(undo.s(key="held")))
-        assert seen_by_handlers.get(timeout=60) == "NOSESSION"
+        assert seen_by_handlers.get(timeout=60) == "v"
 
 
 @pytest.mark.parametrize("send", [read.apply_async, read.apply])
@@ -142,30 +142,37 @@ def test_each_message_has_a_stamp_of_its_own() -> None:
 
 
 @pytest.mark.parametrize("in_chain", [False, True])
-def test_error_handler_that_is_linked_to_a_chords_branches_has_no_session(
+def test_error_handler_that_is_linked_to_a_chords_branches_sees_the_others(
     in_chain: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(app.conf, "task_allow_error_cb_on_chord_header", True)
     failing = decline.si() | read.si("linked") if in_chain else decline.si()
     with Session():
         chord([write.si("linked"), failing], read.si("linked")).on_error(undo.s(key="linked")).delay()
-    assert [seen_by_handlers.get(timeout=60) for _ in range(2)] == ["NOSESSION"] * 2
+    assert [seen_by_handlers.get(timeout=60) for _ in range(2)] == ["v"] * 2
 
 
 @pytest.mark.parametrize("end", ["chord", "chain in a chord"])
 @pytest.mark.parametrize("is_a_branch", [False, True])
-def test_error_handler_of_a_branch_that_ends_in_a_chord_has_no_session(
+def test_error_handler_of_a_branch_that_ends_in_a_chord_sees_every_write(
     end: str, is_a_branch: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def steps() -> list[Any]:
-        return [read.si("nested"), read.si("nested")]
+        return [read.si(key), read.si(key)]
 
     monkeypatch.setattr(app.conf, "task_allow_error_cb_on_chord_header", True)
     monkeypatch.setitem(globals(), "seen_by_handlers", Queue())
-    body = read.si("nested") if end == "chord" else chain(steps())
-    failing = decline.si() | chord(steps(), body)
-    whole = chord([write.si("nested"), failing], read.si("nested")) if is_a_branch else failing
+    cache.using(Session()).set(key := f"nested {end} {is_a_branch}", "v")
+    failing = decline.si() | chord(steps(), read.si(key) if end == "chord" else chain(steps()))
+    whole = chord([write.si(key), failing], read.si(key)) if is_a_branch else failing
     with Session():
-        cache.set("nested", "v")
-        whole.on_error(undo.s(key="nested")).delay()
-    assert seen_by_handlers.get(timeout=60) == ("NOSESSION" if is_a_branch else "v")
+        whole.on_error(undo.s(key=key)).delay()
+    assert seen_by_handlers.get(timeout=60) == "v"
+
+
+def test_error_handler_that_is_sent_as_a_task_sees_every_write() -> None:
+    cache.using(Session()).set("unrelated", "v")
+    handled = (handler := read.si("unrelated")).freeze()
+    with Session():
+        decline.si().on_error(handler).delay()
+    assert outcome(handled) == "v"

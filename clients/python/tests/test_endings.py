@@ -33,7 +33,9 @@ def copying_the_scope(app: asgi.Application) -> asgi.Application:
     return lambda scope, receive, send: app(dict(scope), receive, send)
 
 
-@pytest.mark.parametrize("how", ["override", "partial", "copied scope", "no tasks", "gzip", "large gzip", "file"])
+@pytest.mark.parametrize(
+    "how", ["override", "partial", "copied scope", "no tasks", "gzip", "large gzip", "file", "large file", "stream"]
+)
 def test_dependency_comes_back_with_a_whole_response(fake: Fake, how: str, tmp_path: Path) -> None:
     class UnitOfWork:
         async def __call__(self) -> AsyncIterator[None]:
@@ -47,13 +49,14 @@ def test_dependency_comes_back_with_a_whole_response(fake: Fake, how: str, tmp_p
     def with_tasks(_: fastapi.BackgroundTasks) -> fastapi.Response:
         return fastapi.Response(body)
 
-    body = os.urandom(3_000_000 if how == "large gzip" else 200_000)
+    body = os.urandom(3_000_000 if "large" in how else 200_000)
     (tmp_path / "file").write_bytes(body)
     dependencies: dict[str, Any] = {"override": stub, "partial": partial(UnitOfWork())}
     app = fastapi.FastAPI(dependencies=[fastapi.Depends(dependencies.get(how, UnitOfWork()))])
     app.dependency_overrides[stub] = UnitOfWork()
     handlers: dict[str, Any] = {"no tasks": with_tasks, "file": lambda: FileResponse(tmp_path / "file")}
-    app.get("/")(handlers.get(how, lambda: fastapi.Response(body)))
+    handlers["stream"] = lambda: StreamingResponse(iter([body[:1], body[1:]]))
+    app.get("/")(handlers.get(how.removeprefix("large "), lambda: fastapi.Response(body)))
     if "gzip" in how:
         add_layers(app, 2)
         app.add_middleware(GZipMiddleware)
@@ -67,24 +70,24 @@ def test_dependency_comes_back_with_a_whole_response(fake: Fake, how: str, tmp_p
     assert fake.client.get("k") == b"v"
 
 
-@pytest.mark.xfail(strict=True, reason="the header is the whole response, and cannot wait for a stream's end")
-def test_dependency_comes_back_with_the_head_of_a_stream() -> None:
+@pytest.mark.parametrize("scope", ["function", "request"])
+def test_dependency_comes_back_with_the_head_of_a_stream_only_if_it_ends_first(scope: Any) -> None:
     async def unit_of_work() -> AsyncIterator[None]:
         yield
         Session.current().merge("later")
 
-    app = fastapi.FastAPI(dependencies=[fastapi.Depends(unit_of_work)])
+    app = fastapi.FastAPI(dependencies=[fastapi.Depends(unit_of_work, scope=scope)])
     app.head("/")(lambda: StreamingResponse(iter(["begun"])))
 
     async def call() -> httpx.Response:
         async with httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(app))) as caller:
             return await caller.head("http://service/", headers={HEADER: "new"})
 
-    assert "later" in asyncio.run(call()).headers[HEADER]
+    assert ("later" in asyncio.run(call()).headers[HEADER]) == (scope == "function")
 
 
 @pytest.mark.parametrize("layers", [1, 2])
-def test_http_middleware_further_out_does_not_mend_a_stream(layers: int) -> None:
+def test_http_middleware_further_out_does_not_end_a_stream_that_has_no_client(layers: int) -> None:
     app, begun, sent = fastapi.FastAPI(), asyncio.Event(), list[asgi.Message]()
 
     async def chunks() -> AsyncIterator[str]:
@@ -116,67 +119,44 @@ def test_wsgi_header_is_given_before_the_application_returns() -> None:
     assert statuses == ["402 Payment Required"] and list(body) == [b"pay"]
 
 
+# These run in processes with no client, so nothing can tell their callers of a later token.
+
+
 @wsgi.Middleware
 def wsgi_stream(environ: Any, start_response: Any) -> Iterator[bytes]:
-    start_response("200 OK", [("Content-Length", length)] if (length := environ["QUERY_STRING"]) else [])
+    start_response("200 OK", [])
     yield b"begun"
     Session.current().merge(environ["PATH_INFO"][1:])
+    yield b", ended"
 
 
 @asgi.Middleware
 async def asgi_stream(scope: asgi.Message, _: asgi.Receive, send: asgi.Send) -> None:
-    headers = [(b"content-length", length)] if (length := scope["query_string"]) else []
-    await send({"type": "http.response.start", "status": 200, "headers": headers})
+    await send({"type": "http.response.start", "status": 200, "headers": []})
     await send({"type": "http.response.body", "body": b"begun", "more_body": True})
     Session.current().merge(scope["path"][1:])
-    await send({"type": "http.response.body"})
-
-
-async def asgi_inside_wrappers(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
-    await asgi_stream(scope, partial(receive), partial(send))
-
-
-async def asgi_with_a_copied_scope(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
-    await asgi_stream(dict(scope), receive, partial(send))
-
-
-async def asgi_with_both(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
-    await asgi_inside_wrappers(dict(scope), receive, send)
-
-
-async def asgi_in_a_task(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
-    await asyncio.create_task(asgi_with_both(scope, receive, send))
+    await send({"type": "http.response.body", "body": b", ended"})
 
 
 SERVERS = {
     "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
     "gunicorn, ASGI": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
     "--bind fd://{0} test_endings:asgi_stream",
-    "gunicorn, both": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
-    "--bind fd://{0} test_endings:asgi_with_both",
-    "gunicorn, in a task": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
-    "--bind fd://{0} test_endings:asgi_in_a_task",
     "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
-    "uvicorn, wrapped": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_inside_wrappers",
-    "uvicorn, copied": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_a_copied_scope",
-    "uvicorn, both": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_both",
 }
 
 
 @pytest.mark.parametrize("server", SERVERS)
 @pytest.mark.parametrize("family", ["tcp", "unix"])
-def test_stream_over_http_1_0_is_reset_once_its_session_has_moved(server: str, family: str, tmp_path: Path) -> None:
+def test_no_bytes_follow_what_a_caller_cannot_be_told_of(server: str, family: str, tmp_path: Path) -> None:
+    """In HTTP/1.0 a broken body looks whole, so this alone keeps the caller from acting on what it has not seen."""
+
     def get(path: str) -> bytes:
         with socket.socket(listener.family) as connection:
             connection.settimeout(120)
             connection.connect(listener.getsockname())
             connection.sendall(f"GET {path} HTTP/1.0\r\n{HEADER}: new\r\n\r\n".encode())
-            got = b""
-            while part := connection.recv(4096):
-                got += part
-                if family == "unix" and path.startswith("/later"):
-                    connection.settimeout(1)
-            return got
+            return b"".join(iter(partial(connection.recv, 4096), b""))
 
     with socket.socket(socket.AF_INET if family == "tcp" else socket.AF_UNIX) as listener:
         listener.bind(("127.0.0.1", 0) if family == "tcp" else f"\0{tmp_path}"[:100])
@@ -184,12 +164,7 @@ def test_stream_over_http_1_0_is_reset_once_its_session_has_moved(server: str, f
         command = [sys.executable, "-B", "-m", *SERVERS[server].format(listener.fileno()).split()]
         with subprocess.Popen(command, cwd=Path(__file__).parent, pass_fds=[listener.fileno()]) as process:
             try:
-                assert get("/new").endswith(b"begun")
-                with pytest.raises(ConnectionResetError if family == "tcp" else TimeoutError):
-                    get("/later")
-                if family == "unix":  # middleware further out, such as gzip, may have dropped the length
-                    with pytest.raises(TimeoutError):
-                        get("/later?9000000")  # too long to be held whole
-                assert get("/new").endswith(b"begun")
+                assert get("/new").endswith(b"begun, ended")
+                assert get("/later").endswith(b"begun")
             finally:
                 process.terminate()

@@ -1,52 +1,26 @@
 """The ways of answering that are particular to WSGI and ASGI. The fake shows any write that a token leaves out."""
 
 import asyncio
-import threading
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import Any
-from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+from wsgiref.types import StartResponse, WSGIEnvironment
 
 import fastapi
 import httpx
 import pytest
 import requests
 import urllib3
-from conftest import fails
+from conftest import Serve, fails
 from fastapi.responses import StreamingResponse
 from starlette.background import BackgroundTask
-from werkzeug.serving import make_server
 
 import waypoint.requests
 from waypoint import HEADER, Session, asgi, wsgi
 from waypoint._token import seal
-from waypoint.httpx import AsyncTransport, Transport
+from waypoint.httpx import AsyncTransport
 from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
-
-Serve = Callable[[WSGIApplication], str]
-
-
-@pytest.fixture
-def serve() -> Iterator[Serve]:
-    servers = []
-
-    def start(app: WSGIApplication) -> str:
-        servers.append(make_server("127.0.0.1", 0, app, threaded=True))
-        threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
-        return f"http://127.0.0.1:{servers[-1].server_port}"
-
-    yield start
-    for server in servers:
-        server.shutdown()
-
-
-@pytest.fixture(params=["requests", "httpx"])
-def caller(request: pytest.FixtureRequest, fake: Fake) -> Any:
-    if request.param == "requests":
-        return waypoint.requests.session(fake.client)
-    return httpx.Client(transport=Transport(fake.client), follow_redirects=True)
 
 
 @pytest.mark.parametrize("nested", [False, True])
@@ -69,42 +43,6 @@ def test_wsgi_write_comes_back(fake: Fake, serve: Serve, caller: Any, when: str,
     response = caller.get(serve(wsgi.Middleware(wsgi.Middleware(app) if nested else app)))
     assert response.status_code == (500 if when == "then-crash" else 200)
     assert fake.client.get("k") == b"v"
-
-
-def test_wsgi_stream_refuses_a_write_that_the_caller_would_miss(fake: Fake, serve: Serve, caller: Any) -> None:
-    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
-        start_response("200 OK", [])
-        yield b"begun "
-        fake.client.using(Session.current().fork()).set("on purpose", "v")
-        try:
-            fake.client.set("k", "v")
-            yield b"written"
-        except waypoint.WaypointError as error:
-            yield error.code.encode()
-
-    url = serve(wsgi.Middleware(app, entry_points=["GET /*"]))
-    assert caller.get(url).text == "begun LATEWRITE"
-    assert requests.get(url).text == "begun LATEWRITE"
-    assert requests.post(url).status_code == 400
-    assert requests.get(serve(wsgi.Middleware(app, ["*"], cookies=False))).text == "begun written"
-
-
-@pytest.mark.parametrize("field", [("Content-Type", "text/csv"), ("Content-Length", "100001")])
-def test_wsgi_stream_fails_once_its_session_has_moved(
-    fake: Fake, serve: Serve, caller: Any, field: tuple[str, str]
-) -> None:
-    def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
-        start_response("200 OK", [field])
-        yield bytes(100_000)
-        if environ["PATH_INFO"] == "/late":
-            hear_of_a_write(fake)
-        yield b"."
-
-    url = serve(wsgi.Middleware(app, ["*"]))
-    for each in (caller, requests):
-        assert len(each.get(url).content) == 100_001
-        with pytest.raises((requests.RequestException, httpx.HTTPError)):
-            each.get(f"{url}/late")
 
 
 def hear_of_a_write(fake: Fake) -> None:
@@ -254,43 +192,6 @@ def test_many_hops_keep_the_token_short(fake: Fake, serve: Serve, caller: Any) -
     assert fake.client.mget([f"/{hop}" for hop in range(30)]) == [b"v"] * 30
 
 
-def test_trailer_is_merged_but_not_its_likeness_in_the_body(fake: Fake, caller: Any) -> None:
-    with Session() as callee:
-        fake.client.set("k", "v")
-    body = b"x" * 100_000 + b"\r\n0\r\nwaypoint-token: junk"
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            self.wfile.write(b"HTTP/1.1 200 OK\r\nWaypoint-Token: new\r\nTransfer-Encoding: chunked\r\n\r\n")
-            self.wfile.write(
-                b"%x\r\n%s\r\n0\r\nWaypoint-Token: %s\r\n\r\n" % (len(body), body, callee.export().encode())
-            )
-
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.handle_request).start()
-        assert caller.get(f"http://127.0.0.1:{server.server_port}").content == body
-    assert fake.client.get("k") == b"v"
-
-
-def test_trailer_that_repeats_the_header_does_not_move_the_session(fake: Fake, caller: Any) -> None:
-    with Session() as callee:
-        fake.client.set("k", "v")
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            field = b"Waypoint-Token: %s\r\n\r\n" % callee.export().encode()
-            self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n%s1\r\nx\r\n0\r\n%s" % (field, field))
-
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.handle_request).start()
-        url = f"http://127.0.0.1:{server.server_port}"
-        with caller.stream("GET", url) if isinstance(caller, httpx.Client) else caller.get(url, stream=True) as reply:
-            fake.client.set("own", "v")
-            told = Session.current().export()
-            assert len(list(reply.iter_lines())) == 1
-    assert Session.current().export() == told and fake.client.get("k") == b"v"
-
-
 def test_retries_that_would_hide_a_token_are_refused(fake: Fake) -> None:
     with fails("UNSUPPORTED"):
         waypoint.requests.Adapter(fake.client, max_retries=urllib3.Retry(3, status_forcelist=[503]))
@@ -338,11 +239,9 @@ def api(fake: Fake) -> fastapi.FastAPI:
     @app.get("/stream")
     def stream() -> StreamingResponse:
         async def chunks() -> AsyncIterator[str]:
-            await fake.async_client.set("k", "v")
             yield "begun "
-            with fails("LATEWRITE"):
-                await fake.async_client.set("late", "v")
-            yield "refused"
+            await fake.async_client.set("k", "v")
+            yield "written"
 
         return StreamingResponse(chunks())
 
@@ -362,13 +261,19 @@ def test_asgi_write_comes_back(fake: Fake, api: fastapi.FastAPI, path: str, nest
 
     response = asyncio.run(call())
     assert response.status_code == {"conflict": 409, "crash": 500}.get(path, 200)
-    assert path != "stream" or response.text == "begun refused"
+    assert path != "stream" or response.text == "begun written"
     assert fake.client.get("k") == b"v"
 
 
 class Sent(list[asgi.Message]):
     def __init__(self) -> None:
         self.begun = asyncio.Event()
+
+    @property
+    def caller(self) -> Session:
+        """The session of one who has read the whole response."""
+        assert not self[-1].get("more_body")
+        return Session.from_headers(self[0]["headers"])
 
 
 def messages_of(app: fastapi.FastAPI, layers: int, sent: Sent) -> None:
@@ -385,7 +290,7 @@ def messages_of(app: fastapi.FastAPI, layers: int, sent: Sent) -> None:
 
 
 @pytest.mark.parametrize("layers", [0, 1, 2])
-def test_asgi_stream_does_not_end_once_its_session_has_moved(fake: Fake, layers: int) -> None:
+def test_asgi_stream_tells_of_what_it_learned_behind_other_middleware(fake: Fake, layers: int) -> None:
     app, sent = fastapi.FastAPI(), Sent()
 
     async def chunks() -> AsyncIterator[str]:
@@ -394,27 +299,8 @@ def test_asgi_stream_does_not_end_once_its_session_has_moved(fake: Fake, layers:
         hear_of_a_write(fake)
 
     app.get("/")(lambda: StreamingResponse(chunks()))
-    with fails("LATEWRITE"):
-        messages_of(app, layers, sent)
-    assert sent[-1]["more_body"]
-
-
-def test_a_dependency_may_write_before_the_end_of_its_stream_arrives(fake: Fake) -> None:
-    app, sent, wrote = fastapi.FastAPI(), Sent(), []
-
-    async def unit_of_work() -> AsyncIterator[None]:
-        yield
-
-    async def chunks() -> AsyncIterator[str]:
-        yield "begun"
-        await sent.begun.wait()
-        await fake.async_client.delete("k")  # as the dependency does while outer layers still hold the last chunk
-        wrote.append(True)
-
-    app.get("/", dependencies=[fastapi.Depends(unit_of_work)])(lambda: StreamingResponse(chunks()))
-    with fails("LATEWRITE"):
-        messages_of(app, 0, sent)
-    assert wrote and sent[-1]["more_body"]
+    messages_of(app, layers, sent)
+    assert fake.client.using(sent.caller).get("heard") == b"v"
 
 
 @pytest.mark.parametrize("layers", [0, 1, 2])
@@ -451,8 +337,8 @@ def test_response_waits_for_no_background_task(fake: Fake, layers: int, as_param
     assert sent[0]["status"] == 200 and not sent[-1].get("more_body")
 
 
-@pytest.mark.xfail(strict=True, reason="the dependency ends after the background tasks, for which no response may wait")
-def test_dependency_comes_back_beside_background_tasks(fake: Fake) -> None:
+@pytest.mark.parametrize("scope", ["function", "request"])
+def test_dependency_comes_back_beside_background_tasks_only_if_it_ends_first(fake: Fake, scope: Any) -> None:
     app, sent = fastapi.FastAPI(), Sent()
 
     def unit_of_work(tasks: fastapi.BackgroundTasks) -> Iterator[None]:
@@ -460,9 +346,11 @@ def test_dependency_comes_back_beside_background_tasks(fake: Fake) -> None:
         yield
         fake.client.set("k", "v")
 
-    app.get("/", dependencies=[fastapi.Depends(unit_of_work)])(lambda: "ok")
+    app.get("/", dependencies=[fastapi.Depends(unit_of_work, scope=scope)])(lambda: "ok")
     messages_of(app, 0, sent)
-    Session.current().merge(dict(sent[0]["headers"])[HEADER.encode()].decode())
+    Session.current().merge(sent.caller.export())
+    assert fake.client.get("k") == (b"v" if scope == "function" else None)
+    fake.client.sync()
     assert fake.client.get("k") == b"v"
 
 

@@ -7,31 +7,31 @@ the response has come as far as our middleware. So their `__call__` is wrapped, 
 import functools
 import inspect
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, contextmanager
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from itertools import chain
 from typing import Any
 
-Around = Callable[[], AbstractAsyncContextManager[None]]
+Listener = Callable[[], Awaitable[None]]
 
-_arounds: ContextVar[tuple[list[Around], ...]] = ContextVar("waypoint.background", default=())
+_listeners: ContextVar[tuple[list[Listener], ...]] = ContextVar("waypoint.background", default=())
 """A request's list is emptied at its end, since the connection's next request may inherit its context."""
 
 
 @contextmanager
-def run_inside(around: Around) -> Iterator[None]:
-    """Has the background tasks of responses that are sent from here run inside `around()`."""
+def announced_to(listener: Listener) -> Iterator[None]:
+    """Has the responses that are sent from here call `listener` before their background tasks."""
     if module := sys.modules.get("starlette.background"):
         _wrap(module.BackgroundTask)
         _wrap(module.BackgroundTasks)
-    own = [around]
-    before = _arounds.set((own, *filter(None, _arounds.get())))
+    own = [listener]
+    before = _listeners.set((own, *filter(None, _listeners.get())))
     try:
         yield
     finally:
         own.clear()
-        _arounds.reset(before)
+        _listeners.reset(before)
 
 
 def has_work(background: Any) -> bool:
@@ -56,11 +56,10 @@ def _wrap(kind: Any) -> None:
 
     @functools.wraps(call)
     async def wrapped(task: Any) -> None:
-        async with AsyncExitStack() as stack:
-            # One that is no response's is run by a handler, as part of its work.
-            if has_work(task) and any(task is background for background in of_callers()):
-                for around in chain(*_arounds.get()):
-                    await stack.enter_async_context(around())
-            await call(task)
+        # One that is no response's is run by a handler, as part of its work.
+        if has_work(task) and any(task is background for background in of_callers()):
+            for listener in chain(*_listeners.get()):
+                await listener()
+        await call(task)
 
     kind.__call__ = wrapped

@@ -8,17 +8,17 @@ from .session import Session
 
 
 def bind(commands: Commands, session: Session) -> Commands:
-    return cast(Commands, _Bound(commands.shared if isinstance(commands, _Bound) else commands, session))
+    return cast(Commands, _Bound(commands, session))
 
 
 class _Bound:
     """Enters the session for each call, so that a loader's own calls are in it too."""
 
     def __init__(self, shared: Commands, session: Session) -> None:
-        self.shared, self._session = shared, session
+        self._shared, self._session = shared, session
 
     def __getattr__(self, name: str) -> Any:
-        member = getattr(self.shared, name)
+        member = getattr(self._shared, name)
 
         async def in_session(*args: Any, **kwargs: Any) -> Any:
             with self._session:

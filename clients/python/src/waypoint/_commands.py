@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 from ._bypass import Fallbacks
@@ -19,7 +20,7 @@ from ._token import NEW
 from ._warm import Progress, Row, Warmed, Warmer
 from ._words import MAX_KEYS, TTL, Value, check_atomic, key_word, px_option, revision_option, ttl_millis, value_word
 from .errors import WaypointError
-from .session import Session
+from .session import Past, Session
 
 
 @dataclass(frozen=True)
@@ -48,9 +49,12 @@ class Change:
 
 class Commands:
     def __init__(self, backend: Backend, trace: Callable[[Call], None] | None) -> None:
-        self.backend, self._trace = backend, trace
+        self.backend = backend
         self.fallbacks = Fallbacks()
-        self._merger = Merger(backend)
+        self.blocking_twin: Commands | None = None
+        """Stands in for an AsyncClient in code that cannot await."""
+        self.run = partial(_run_traced, backend, trace)
+        self._merger = Merger(backend, self.run)
 
     async def get(self, key: str) -> bytes | None:
         return (await self._call(["WP.GET", key_word(key)]))[0]
@@ -65,7 +69,7 @@ class Commands:
     ) -> None:
         millis, options = ttl_millis(ttl), revision_option(revision)
         stored: list[Word] = ["WP.SET", key_word(key), value_word(value)]
-        session, patience = _writing_session(), self._merger.patience(quick=False)
+        session, patience = Session.current(), self._merger.patience(quick=False)
         sent = await self._merger.before_call(session, patience)
         token = self._merger.join(sent)
         write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", stored[1], token, *options])
@@ -73,11 +77,10 @@ class Commands:
         await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
     async def delete(self, key: str, revision: int | None = None, write_id: MessageId | None = None) -> None:
-        _writing_session()
         await self._call(["WP.DEL", key_word(key)], *_identified(revision_option(revision), Write(), write_id))
 
     async def atomic(self, changes: Sequence[Change], write_id: MessageId | None = None) -> None:
-        session, shortest = _writing_session(), math.inf
+        session, shortest = Session.current(), math.inf
         ops: list[Word] = []
         for change in changes:
             if change.value is None:
@@ -128,6 +131,13 @@ class Commands:
         await self._merger.before_call(session, self._merger.patience(quick=False))
         return await Warmer(self.backend, session, px_option(ttl_millis(ttl)), progress).run(rows, age)
 
+    async def sync(self) -> None:
+        await self._merger.sync(Session.current(), self._merger.patience(quick=False), "ALL")
+
+    async def pin(self, past: Past, header: str) -> None:
+        """Makes a sync of a stream's header cover that past."""
+        await self.run(["WP.PIN", self._merger.join_marked(past), header])
+
     async def call_quickly(
         self, before: Sequence[Word], after: Sequence[Word] = (), session: Session | None = None
     ) -> list[bytes | None]:
@@ -144,6 +154,7 @@ class Commands:
             if len(commands) < 2:
                 return [await self.call_quickly(*command) for command in commands]
             session, page = Session.current(), Session()
+            session._last_client = self
             sent = await self._merger.before_call(session, self._merger.patience(quick=True))
             token = self._merger.join(sent)
             replies = await self.backend.run_all([[*before, token, *after] for before, after in commands], quick=True)
@@ -178,20 +189,6 @@ class Commands:
         """The same for one that has come back."""
         await self._merger.after_call(session, self._merger.patience(quick))
 
-    async def run(self, words: Sequence[Word], write: Write | None = None, patience: Patience | None = None) -> Any:
-        deadline, quick = patience or (None, False)
-        if self._trace is None:
-            return await self.backend.run(words, write, quick, None, deadline)
-        start_ns, start, wait, failure = time.time_ns(), time.monotonic(), Wait(), None
-        try:
-            return await self.backend.run(words, write, quick, wait, deadline)
-        except BaseException as error:
-            failure = error
-            raise
-        finally:
-            waited = max(time.monotonic() - start - wait.trip, wait.seconds)
-            self._trace(Call(str(words[0]), start_ns, wait.seconds, failure, waited, wait.attempts))
-
     async def _call(
         self,
         before: Sequence[Word],
@@ -202,13 +199,17 @@ class Commands:
     ) -> list[bytes | None]:
         """Runs "before... token after...", by default in the current session."""
         session, patience = session or Session.current(), self._merger.patience(quick)
+        syncs = bool(session._marks)
         sent = await self._merger.before_call(session, patience)
+        if quick and syncs:  # the trip to a far region says nothing against the cache
+            patience = self._merger.patience(quick)
         return await self._exchange(session, sent, [*before, self._merger.join(sent), *after], write, patience)
 
     async def _exchange(
         self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None, patience: Patience
     ) -> list[bytes | None]:
         """Moves the session past the reply, and returns what follows its token."""
+        session._last_client = self
         try:
             reply = await self.run(words, write and replace(write, after=last_sent(session)), patience)
         except WaypointError as error:
@@ -225,12 +226,22 @@ def _identified(words: list[Word], write: Write, write_id: MessageId | None) -> 
     return ([*words, "ID", write_id.text], None) if write_id else (words, write)
 
 
-def _writing_session() -> Session:
-    session = Session.current()
-    if session._streaming:
-        raise WaypointError(
-            "LATEWRITE",
-            "the response has begun, so the caller would never learn of this write; "
-            "write before the view returns, or inside `with Session.current().fork():`",
-        )
-    return session
+async def _run_traced(
+    backend: Backend,
+    trace: Callable[[Call], None] | None,
+    words: Sequence[Word],
+    write: Write | None = None,
+    patience: Patience | None = None,
+) -> Any:
+    deadline, quick = patience or (None, False)
+    if trace is None:
+        return await backend.run(words, write, quick, None, deadline)
+    start_ns, start, wait, failure = time.time_ns(), time.monotonic(), Wait(), None
+    try:
+        return await backend.run(words, write, quick, wait, deadline)
+    except BaseException as error:
+        failure = error
+        raise
+    finally:
+        waited = max(time.monotonic() - start - wait.trip, wait.seconds)
+        trace(Call(str(words[0]), start_ns, wait.seconds, failure, waited, wait.attempts))

@@ -1,15 +1,16 @@
 """The rules for tokens in HTTP, which the middleware and the transports share."""
 
-from collections.abc import Iterable, Iterator, Mapping, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from contextlib import contextmanager
 from fnmatch import fnmatchcase
 from typing import Any
-from urllib.parse import urlsplit
 from weakref import WeakKeyDictionary
 
-from . import _scope
+from . import _homes, _scope
+from ._commands import Commands
 from ._cookie import MAX_HEADER_CHARS, Browser
-from ._token import NEW, SEPARATOR, is_whole
+from ._stream import Outlet, renewer
+from ._token import BROKEN, is_whole
 from .errors import WaypointError
 from .session import HEADER, Session, token_in
 
@@ -22,12 +23,6 @@ gone stale. Every service refuses this one, and the transports replace it.
 
 SENDER_HEADER = "waypoint-sender"
 """It is sent back, so that a Node.js proxy knows the response for no cache's copy."""
-
-PROMISE_HEADER = "waypoint-trailer"
-"""A response has this if its token will follow in a trailer, whether or not its session moves on."""
-
-_dropping: set[str] = set()
-"""The hosts that one has failed to come from. Asked for none, they break a response off if they must."""
 
 _sent_with: WeakKeyDictionary[Session, str | None] = WeakKeyDictionary()
 
@@ -46,93 +41,78 @@ class EntryPoints:
         return any(fnmatchcase(method, methods) and fnmatchcase(path, paths) for methods, _, paths in pairs)
 
 
+def is_inner_layer(token: str | None, entry_point: bool) -> bool:
+    """Whether middleware further out has this request, and answers for it. It may still fail with NOTOKEN."""
+    outer = _scope.current()
+    if token != WITHHELD or outer is None or outer not in _sent_with:
+        return False
+    _check_presence(_sent_with[outer], entry_point)
+    return True
+
+
+def _check_presence(token: str | None, entry_point: bool) -> None:
+    if token is None and not entry_point:
+        raise WaypointError("NOTOKEN", f"the {HEADER} header is missing, and this is no entry point")
+
+
 class Exchange:
     """A request that is being served. It fails with NOTOKEN or BADTOKEN if the request is to be refused."""
 
     def __init__(self, method: str, token: str | None, entry_point: bool, sender: str | None) -> None:
-        outer = _scope.current()
-        if token == WITHHELD and outer is not None and outer in _sent_with:
-            # A request has one session, however many layers of middleware it passes.
-            self.session, token = outer, _sent_with[outer]
-        else:
-            self.session = Session()
-        if token is None and not entry_point:
-            raise WaypointError("NOTOKEN", f"the {HEADER} header is missing, and this is no entry point")
-        if token is not None and self.session is not outer:
+        _check_presence(token, entry_point)
+        self.session = Session()
+        if token is not None:
             self.session.merge(token)
             if not is_whole(token):
                 raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is damaged or cut short")
         _sent_with[self.session] = self._token = token
+        self.renew = renewer(self.session, token)
+        """Must follow each read of the request's body."""
         self._arrived_with = self.session._export_to_caller()
-        self._outermost = self.session is not outer
         self._browser: Browser | None = None
         self._method, self._sender = method, sender
-        self._told: set[str] | None = None  # the tokens that have left, if the caller keeps them
-        self._subscription = False
+        self._outlet: Outlet | None = None
 
-    def accept_cookies(self, cookies: str, site: str | None) -> None:
+    def accept_cookies(self, cookies: str, site: str | None, domain: str) -> None:
         """Takes a caller that sent no token for a browser. It fails with BADTOKEN if the request is to be refused."""
-        if self._token is None and self._outermost:
-            self._browser = Browser(self.session, self._method, cookies, site)
+        if self._token is None:
+            self._browser = Browser(self.session, self._method, cookies, site, domain)
 
-    def response_headers(self, headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
-        """Adds the token, joined with any that the application relays from another service."""
+    async def response_headers(
+        self, status: int, headers: Iterable[tuple[str, str]], streams_by: _homes.Runner | None
+    ) -> list[tuple[str, str]]:
+        """Adds the token, joined with any that the application relays from another service.
+
+        `streams_by` is None if the body is complete.
+        """
         others = []
         for name, value in headers:
             if name.lower() == HEADER:
                 self.session._relay(value)
-            elif name.lower() not in (SENDER_HEADER, PROMISE_HEADER):
+            elif name.lower() != SENDER_HEADER:
                 others.append((name, value))
         if self._sender:
             others.append((SENDER_HEADER, self._sender))
-        told, token = set(self.session._branches()), self.session._export_to_caller()
+        if streams_by and self._method != "HEAD" and status not in (204, 304):
+            outlet = Outlet(self.session, streams_by)
+            parts, self._outlet = await outlet.open(), outlet
+        else:
+            parts = self.session.export().split(".")
+        token = ".".join([*parts, BROKEN] if self.session._broken else parts)
         if not self._browser:
-            self._told = None if self._token is None else told
             return [*others, (HEADER, token)]
-        self._told = None if self.session._broken or self._browser.is_shared(others) else told
-        self._subscription = self._method == "GET" and is_event_stream(others)
         header = [(HEADER, token)] if len(token) <= MAX_HEADER_CHARS else []
-        return [*others, *header, *self._browser.cookies(others)]
+        return [*others, *header, *self._browser.cookies(others, parts, stream=bool(self._outlet))]
 
-    def set_streaming(self, streaming: bool) -> None:
-        """Neither WSGI nor the usual ASGI servers have trailers, so a caller that awaits a token has had its last."""
-        if self._outermost:
-            self.session._streaming = streaming and self._told is not None
-
-    @contextmanager
-    def afterwards(self) -> Iterator[None]:
-        """Is for work after the response, whose end may still be on its way. What it adds is not owed to the caller."""
-        if not self._outermost:
-            yield
-            return
-        fork = self.session.fork()
-        before = set(fork._branches())
-        try:
-            with fork:
-                yield
-        finally:
-            gained = set(fork._branches()) - before  # the session may have replaced the others meanwhile
-            self.session.merge(".".join([NEW, *gained]))
-            if self._told is not None:
-                self._told |= gained
-
-    def check_end(self) -> None:
-        """Comes before the end of a body that has begun, and fails if the session has moved on since its header.
-
-        An EventSource reconnects however its stream ends, so it would not notice that.
-        """
-        told = None if self._subscription or self._method == "HEAD" or not self._outermost else self._told
-        if told is not None and not told.issuperset(self.session._branches()):
-            raise WaypointError(
-                "LATEWRITE",
-                "the session moved on after the response had begun, so the caller would never learn of it; use the "
-                "cache and other services before the view returns, or inside `with Session.current().fork():`",
-            )
+    async def settle(self) -> None:
+        """Comes before each piece of the body that follows its header, and before its end."""
+        if self._outlet:
+            await self._outlet.settle()
 
     def owes_token(self) -> bool:
         """Whether the caller would miss something if it got a response without a token."""
         if self._browser:
-            return bool(self._browser.cookies([]))
+            return bool(self._browser.cookies([], self.session.export().split("."), stream=False))
         return self._token is not None and self.session._export_to_caller() != self._arrived_with
 
 
@@ -149,24 +129,26 @@ def is_event_stream(headers: Iterable[tuple[str, str]]) -> bool:
 
 
 class Call:
-    """A request to another service, and the tokens that come back."""
+    """A request to another service, and the token that comes back."""
 
-    def __init__(self, session: Session, url: str) -> None:
-        self._session, self._host = session, urlsplit(url).netloc.rpartition("@")[2]
-        self._asked = self._host not in _dropping
-        self._owed = False  # a trailer was promised, and has yet to come
-        self._in_header: list[str] = []
+    def __init__(self, session: Session, client: Commands, run: _homes.Runner) -> None:
+        self._session, self._client, self._run = session, client, run
+
+    async def begin(self, streams: bool) -> Outlet | None:
+        """If the request's body is a stream, it must settle the result before each piece and before its end."""
+        await self._client.compact(self._session)
+        outlet = Outlet(self._session, self._run, self._client) if streams else None
+        self._token = ".".join(await outlet.open()) if outlet else self._session.export()
+        return outlet
 
     @contextmanager
     def carrying(self, headers: MutableMapping[str, Any]) -> Iterator[None]:
         """Joins the token to any that a request was given, while it is sent. Another session may send it again."""
         given = headers.get(HEADER)
-        joined = self._session.fork()
+        joined = Session.from_token(self._token)
         if given not in (None, WITHHELD):
             joined.merge(token_in({HEADER: given}))
-        headers[HEADER], headers["te"] = joined.export(), "trailers"
-        if not self._asked:
-            del headers["te"]
+        headers[HEADER] = joined.export()
         try:
             yield
         finally:
@@ -174,25 +156,12 @@ class Call:
             if given is not None:
                 headers[HEADER] = given
 
-    def take_header(self, status: int, headers: Mapping[str, str], chunked: bool) -> None:
-        """A successful response must have a token. Others may come from a proxy, and pass."""
+    async def take_header(self, status: int, headers: Mapping[str, str]) -> Callable[[], None] | None:
+        """Returns what must follow each read of the body.
+
+        A successful response must have a token. Others may come from a proxy, and pass.
+        """
         if HEADER in headers or 200 <= status < 300:
             self._session.merge(headers.get(HEADER))
-            self._in_header = SEPARATOR.split(headers[HEADER])
-        self._owed = self._asked and PROMISE_HEADER in headers
-        if not chunked:
-            self.end()
-
-    def take_trailer(self, line: bytes) -> None:
-        """It passes over the header's tokens. If the session has replaced one, that would look like news."""
-        name, _, value = line.decode("latin-1").partition(":")
-        if name.lower() == HEADER:
-            news = [token for token in SEPARATOR.split(value.strip()) if token not in self._in_header]
-            self._session._relay(".".join([NEW, *news]))
-            self._owed = False
-
-    def end(self) -> None:
-        """Comes once no more trailers can."""
-        if self._owed:
-            _dropping.add(self._host)
-            raise WaypointError("NOTOKEN", f"a proxy before {self._host} passed TE on, and dropped the trailer")
+        await self._client.compact_after_call(self._session, quick=True)
+        return renewer(self._session, headers.get(HEADER))

@@ -1,4 +1,4 @@
-"""Keeps a session's token short after a wide fan-out, by having a server merge its branches.
+"""Readies a session's token for a call: a server resolves its marks, and merges the branches of a wide fan-out.
 
 One call at a time merges them all. The others wait for a merge that began after they came, and no longer.
 """
@@ -6,14 +6,16 @@ One call at a time merges them all. The others wait for a merge that began after
 import math
 import threading
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 from ._region import Backend
+from ._token import NEW
 from .errors import WaypointError
-from .session import Session, join
+from .session import Past, Session, join
 
 FEW_TOKENS = 8
 """How many a session may hold before they are merged."""
@@ -41,13 +43,16 @@ class _Turns:
 
 
 class Merger:
-    def __init__(self, backend: Backend) -> None:
-        self._backend = backend
+    def __init__(self, backend: Backend, run_traced: Callable[..., Awaitable[Any]]) -> None:
+        self._backend, self._run_traced = backend, run_traced
         self._turns: WeakKeyDictionary[Session, _Turns] = WeakKeyDictionary()
         self._lock = threading.Lock()
 
     def join(self, tokens: list[str]) -> str:
         return join(tokens, self._backend.several_clusters)
+
+    def join_marked(self, past: Past) -> str:
+        return ".".join([self.join(past.tokens or [NEW]), *past.marks])
 
     def patience(self, quick: bool) -> Patience:
         return Patience(self._backend.deadline(quick), quick)
@@ -57,7 +62,23 @@ class Merger:
         return self.patience(quick=session._count() <= _TOKENS_IN_A_HEADER)
 
     async def before_call(self, session: Session, patience: Patience) -> list[str]:
-        """Returns the tokens to send. In an outage they stay many, which is still right if a server would take them."""
+        """Returns the tokens to send."""
+        if session._marks:
+            await self.sync(session, patience)
+        return await self._shorten(session, patience)
+
+    async def sync(self, session: Session, patience: Patience, *options: str) -> None:
+        await self._shorten(session, patience)
+        past = session._past()
+        try:
+            reply = await self._run_traced(["WP.SYNC", self.join_marked(past), *options], None, patience)
+        except WaypointError as error:
+            session._note_failure(error)
+            raise
+        session._synced(past, reply.decode())
+
+    async def _shorten(self, session: Session, patience: Patience) -> list[str]:
+        """In an outage the tokens stay many, which is still right if a server would take them."""
         while True:
             try:
                 await self.down_to(FEW_TOKENS, session, patience)

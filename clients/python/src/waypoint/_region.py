@@ -12,11 +12,13 @@ from ._delivery import Delivery, Request
 from ._delivery import Write as Write
 from ._detours import Detours
 from ._io import IO, Word, join_addr
+from ._mark import OwnMark
 from ._ration import Rations
 from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
 from ._shape import command
 from ._sizes import LARGE, LargeReads
+from ._token import NEW
 from .errors import WaypointError
 
 _QUICK = 0.3
@@ -49,6 +51,14 @@ class Backend(Protocol):
     async def now(self) -> float:
         """Cluster time."""
 
+    def mark(self) -> str | None:
+        """That of the client's own region, if it has ever answered."""
+
+    def mark_is_due(self) -> bool: ...
+
+    async def read_mark(self) -> None:
+        """It never fails, since a stream may have no use for the cache."""
+
     async def sleep(self, seconds: float) -> None: ...
 
     async def close(self) -> None: ...
@@ -65,6 +75,7 @@ class Region:
         io: IO,
         tells_waits: bool,
         several_clusters: bool,
+        mark: OwnMark,
     ) -> None:
         if isinstance(addrs, str) or not addrs:
             raise WaypointError("INVALID", 'give a list of at least one server, such as ["10.0.0.7:7001"]')
@@ -74,6 +85,7 @@ class Region:
         self._servers = Servers(addrs, partial(Server, credentials=credentials, io=io, tells_waits=tells_waits))
         self._map_due = -math.inf
         self._clock = Clock()
+        self._mark = mark
         self._large = LargeReads()
         self._detours = Detours()
         self._rations = Rations()
@@ -127,6 +139,21 @@ class Region:
         if self._clock.due():
             await self._read_time(time.monotonic() + _QUICK)
         return self._clock.now()
+
+    def mark(self) -> str | None:
+        return self._mark.text
+
+    def mark_is_due(self) -> bool:
+        return self._mark.is_due()
+
+    async def read_mark(self) -> None:
+        quick = self._mark.was_asked_for
+        self._mark.asking()
+        try:
+            reply, _ = await self._run(Request(["WP.PIN", NEW], self.deadline(quick), quick=quick))
+            self._mark.told(reply.decode())
+        except WaypointError:
+            self._mark.failed()
 
     async def sleep(self, seconds: float) -> None:
         await self._io.sleep(seconds)

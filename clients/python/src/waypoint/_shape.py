@@ -28,7 +28,7 @@ def is_status(reply: Any) -> bool:
 
 def _shape_of(words: Sequence[Word]) -> Shape:
     match words[0]:
-        case "WP.SET" | "WP.DEL" | "WP.ATOMIC" | "WP.FILL" | "WP.MERGE":
+        case "WP.SET" | "WP.DEL" | "WP.ATOMIC" | "WP.FILL" | "WP.MERGE" | "WP.SYNC" | "WP.PIN":
             return _is_token
         case "WP.GET" | "WP.MGET" | "WP.ROWS":
             return partial(_is_read, len(words) - 1)

@@ -7,10 +7,14 @@ import struct
 NEW = "new"
 BROKEN = "broken"
 """Joined to a response's token once servers have refused the session for good."""
+ALL = "open"
+"""The mark of every region. A session with a mark syncs with its region before the next cache call."""
+MAX_MARKS = 64
 
 SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas
 
-_UNSEALED = re.compile(rf"{NEW}|{BROKEN}|db-(?!0{{16}})[0-9a-f]{{16}}")  # the last marks a fallback to the database
+_FALLBACK = r"db-(?!0{16})[0-9a-f]{16}"
+_UNSEALED = re.compile(rf"{NEW}|{BROKEN}|{_FALLBACK}|{ALL}(-[A-Za-z0-9_-]{{10,43}})?")
 _SEALED = re.compile(r"[A-Za-z0-9_-]{22,}")
 _SUM_BYTES = 4
 
@@ -18,6 +22,18 @@ _SUM_BYTES = 4
 def is_whole(text: str) -> bool:
     """Whether each of the joined tokens is undamaged. Only a server can tell whether it is any good."""
     return all(_UNSEALED.fullmatch(part) or unseal(part) for part in SEPARATOR.split(text))
+
+
+def is_mark(part: str) -> bool:
+    return part == ALL or is_region_mark(part)
+
+
+def is_region_mark(part: str) -> bool:
+    return part.startswith("open-")
+
+
+def cluster_of(mark: str) -> str:
+    return mark[:13]
 
 
 def seal(body: bytes) -> str:

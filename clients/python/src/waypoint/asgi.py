@@ -1,13 +1,23 @@
 """Middleware for ASGI applications, such as FastAPI's and Django's."""
 
+import asyncio
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, MutableMapping
-from contextlib import asynccontextmanager, nullcontext, suppress
+from collections.abc import Awaitable, Callable, Iterable, MutableMapping
+from contextlib import suppress
 from typing import Any
 
-from . import _background, _fastapi, _scope
-from ._http import SENDER_HEADER, WITHHELD, EntryPoints, Exchange, content_length, is_event_stream, plain_headers
-from ._reset import reset_asgi
+from . import _background, _fastapi, _homes, _scope
+from ._cookie import domain_attribute
+from ._http import (
+    SENDER_HEADER,
+    WITHHELD,
+    EntryPoints,
+    Exchange,
+    content_length,
+    is_event_stream,
+    is_inner_layer,
+    plain_headers,
+)
 from .errors import WaypointError
 from .session import HEADER, copies_of, token_in
 
@@ -24,13 +34,22 @@ class Middleware:
     "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
     cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
 
-    The token leaves with the first chunk, or as an event stream starts. A cache write after that fails with LATEWRITE.
-    After a read, or a call to another service, the response is broken off at its end with that error, unless it is a
-    browser's event stream.
+    The token leaves with the first chunk, or as an event stream or a WebSocket starts. The caller still sees the calls
+    made after that. If the cache cannot arrange it, the rest of the body is withheld, and the server gets LATEWRITE.
+
+    `cookie_domain`, such as "example.com", shares the cookies between that domain's hosts.
     """
 
-    def __init__(self, app: Application, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:
+    def __init__(
+        self,
+        app: Application,
+        entry_points: Iterable[str] = (),
+        *,
+        cookies: bool = True,
+        cookie_domain: str | None = None,
+    ) -> None:
         self._app, self._entry_points, self._cookies = app, EntryPoints(entry_points), cookies
+        self._domain = domain_attribute(cookie_domain)
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] not in ("http", "websocket"):
@@ -38,23 +57,28 @@ class Middleware:
             return
         headers = _decode(scope["headers"])
         method, fields = scope.get("method", "GET"), {name.lower(): value for name, value in headers}
+        token, sender = token_in(headers), fields.get(SENDER_HEADER)
         entry_point = self._entry_points.match(method, scope["path"])
         try:
-            exchange = Exchange(method, token_in(headers), entry_point, fields.get(SENDER_HEADER))
-            if self._cookies:
-                exchange.accept_cookies(";".join(copies_of("cookie", headers)), fields.get("sec-fetch-site"))
+            exchange = None if is_inner_layer(token, entry_point) else Exchange(method, token, entry_point, sender)
+            if exchange and self._cookies:
+                cookies = ";".join(copies_of("cookie", headers))
+                exchange.accept_cookies(cookies, fields.get("sec-fetch-site"), self._domain)
         except WaypointError as error:
             if scope["type"] == "websocket":
                 await send({"type": "websocket.close", "code": 1008, "reason": error.code})
             else:
                 await _answer(send, 400, f"{error}\n".encode())
             return
+        if not exchange:
+            await self._app(scope, receive, send)
+            return
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
-        response = _Response(exchange, scope, receive, send)
+        response = _Response(exchange, scope, send)
         try:
-            with exchange.session, _background.run_inside(response.background):
-                await self._app(scope, receive, response.send)
+            with exchange.session, _background.announced_to(response.before_background):
+                await self._app(scope, _renewing(receive, exchange.renew) if exchange.renew else receive, response.send)
         except Exception:
             # A 500 from further out would lack the token.
             if scope["type"] == "http" and not response.begun and exchange.owes_token():
@@ -65,14 +89,31 @@ class Middleware:
             await response.finish()
         finally:
             scope["headers"] = _encode(headers)
-            exchange.set_streaming(False)
+
+
+def _renewing(receive: Receive, renew: Callable[[], None]) -> Receive:
+    ended = False
+
+    async def receive_and_renew() -> Message:
+        nonlocal ended
+        if ended:
+            return await receive()
+        try:
+            message = await receive()
+        finally:
+            renew()
+        ended = message["type"] == "http.request" and not message.get("more_body")
+        return message
+
+    return receive_and_renew
 
 
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, scope: Message, receive: Receive, send: Send) -> None:
-        self._exchange, self._scope, self._receive, self._send = exchange, scope, receive, send
+    def __init__(self, exchange: Exchange, scope: Message, send: Send) -> None:
+        self._exchange, self._send = exchange, send
+        self._settling = asyncio.Lock()  # keeps several tasks' messages in order
         self._route = _fastapi.Route(scope)
         self._inside_starlette = "app" in scope
         self._held: Message | None = None
@@ -81,7 +122,6 @@ class _Response:
         self._bytes_left = math.inf
         self._complete = False
         self._finishing = False
-        self._ended = False
         self._in_background = False
         self.begun = False
 
@@ -95,16 +135,16 @@ class _Response:
             if is_event_stream(headers):
                 await self._release(streaming=True)
         elif message["type"] in ("websocket.accept", "websocket.http.response.start"):
-            await self._send(self._with_token(message))
-        elif message["type"] not in ("http.response.body", "http.response.pathsend") or self._complete:
-            await self._release(streaming=False)
+            await self._send(await self._with_token(message, streaming=True))
+        elif self._complete:
             await self._send(message)
+        elif message["type"] not in ("http.response.body", "http.response.pathsend"):
+            await self._stream(message)
         else:
             self._bytes_left -= len(message.get("body", b""))
             if message.get("more_body", False) and self._bytes_left > 0:
                 await self._send_part(message)
                 return
-            self._exchange.set_streaming(False)
             self._end, self._complete, self.begun = [message], True, True
             if self._in_background or not self._route.is_unfinished():
                 await self.finish()
@@ -115,8 +155,12 @@ class _Response:
         if self._held and fits and not self._in_background and self._route.is_unfinished():
             self._parts += part
         else:
-            await self._release(streaming=True)
-            await self._send(message)
+            await self._stream(message)
+
+    async def _stream(self, message: Message) -> None:
+        await self._release(streaming=True)
+        await self._settle()
+        await self._send(message)
 
     async def finish(self) -> None:
         """Sends the end of the body, with any messages that another asyncio task adds to it meanwhile."""
@@ -124,50 +168,43 @@ class _Response:
             return
         self._finishing = True
         try:
-            if not self._held:
-                await self._check_end()
-            self._ended = True
+            await self._settle()
             for message in self._end:
                 await self._release(streaming=False)
                 await self._send(message)
         finally:
             self._end, self._finishing = [], False
 
-    async def _check_end(self) -> None:
+    async def _settle(self) -> None:
         try:
-            self._exchange.check_end()
+            async with self._settling:
+                await self._exchange.settle()
         except WaypointError:
-            reset_asgi(self._scope, self._receive, self._send)
             if self._inside_starlette:
                 # An HTTP middleware further out ends the body when we raise, unless its last message was of this kind.
                 with suppress(Exception):  # the server refuses it
                     await self._send({"type": "http.response.pathsend", "path": ""})
             raise
 
-    @asynccontextmanager
-    async def background(self) -> AsyncIterator[None]:
-        """Surrounds background tasks. The response does not wait for them, and their calls do not fail it."""
-        ours = _scope.current() is self._exchange.session  # else it is another request, served in this process
-        if ours:
+    async def before_background(self) -> None:
+        """The response does not wait for background tasks."""
+        if _scope.current() is self._exchange.session:  # else it is another request, served in this process
             self._in_background = True
-            self._exchange.set_streaming(False)
             await self.finish()
-        with self._exchange.afterwards() if ours and not self._ended else nullcontext():
-            yield
 
     async def _release(self, streaming: bool) -> None:
-        start, self._held = self._held and self._with_token(self._held), None
-        # A dependency that has committed must get to delete its keys. The body's end is then checked, as ever.
-        self._exchange.set_streaming(streaming and not self._in_background and not self._route.is_unfinished())
+        start, self._held = self._held, None
         if start:
             self.begun = True
             parts, self._parts = bytes(self._parts), bytearray()
-            await self._send(start)
+            await self._send(await self._with_token(start, streaming))
             if parts:
                 await self._send({"type": "http.response.body", "body": parts, "more_body": True})
 
-    def _with_token(self, message: Message) -> Message:
-        return {**message, "headers": _encode(self._exchange.response_headers(_decode(message.get("headers") or ())))}
+    async def _with_token(self, message: Message, streaming: bool) -> Message:
+        status, headers = message.get("status", 101), _decode(message.get("headers") or ())
+        headers = await self._exchange.response_headers(status, headers, _homes.in_loop if streaming else None)
+        return {**message, "headers": _encode(headers)}
 
 
 async def _answer(send: Send, status: int, body: bytes) -> None:

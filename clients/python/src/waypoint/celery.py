@@ -1,12 +1,12 @@
 """Carries the token to Celery tasks, and on through chains, links and retries.
 
 A task whose message has no token runs without a session, so its cache calls fail with NOSESSION rather than read
-stale data. That includes a chord's callback and its error handlers: Celery starts them from one branch, whose token
-lacks the others' writes.
+stale data. Celery starts a chord's callback, and any error handler, from one task whose token may lack the writes of
+others. So those sync with every region before their first cache call.
 """
 
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Any
 
 from celery import current_task, signals
@@ -14,6 +14,7 @@ from celery.backends.base import Backend
 
 from . import _scope
 from ._message import MESSAGE_HEADER, message_headers
+from ._token import ALL
 from .session import HEADER, Session, copies_of, token_in
 
 
@@ -22,48 +23,24 @@ def install() -> None:
     signals.before_task_publish.connect(_inject)
     signals.task_prerun.connect(_enter)
     signals.task_postrun.connect(_leave)
-    _hide_session_from_chord_errors()
+    _mark_error_handlers()
 
 
 @functools.cache
-def _hide_session_from_chord_errors() -> None:
-    """Celery calls a chord's error handlers inside the task that finds it failed, and no signal tells of that."""
-    Backend.chord_error_from_stack = _with_no_session(Backend.chord_error_from_stack)
-    call = Backend._call_task_errbacks
-
-    @functools.wraps(call)
-    def call_handlers(backend: Any, request: Any, *args: Any, **kwargs: Any) -> Any:
-        # This setting links the chord's handlers to each branch, where nothing tells them from the branch's own.
-        linked = backend.app.conf.get("task_allow_error_cb_on_chord_header") and _is_in_a_branch(request)
-        return (_with_no_session(call) if linked else call)(backend, request, *args, **kwargs)
-
-    Backend._call_task_errbacks = call_handlers
+def _mark_error_handlers() -> None:
+    """Celery calls or sends them inside the task that finds the failure, and no signal tells of that."""
+    Backend.chord_error_from_stack = _after_every_write(Backend.chord_error_from_stack)
+    Backend._call_task_errbacks = _after_every_write(Backend._call_task_errbacks)
 
 
-def _is_in_a_branch(request: Any) -> bool:
-    later = getattr(request, "chain", None) or ()
-    return bool(getattr(request, "chord", None)) or _names_a_chord(later)
-
-
-def _names_a_chord(steps: Any) -> bool:
-    """Only a branch's last task names its chord, and that may lie in a chain, a group or another chord's body."""
-    if not isinstance(steps, Mapping):
-        return any(map(_names_a_chord, steps or ()))
-    parts = steps["kwargs"] if steps.get("subtask_type") else {}
-    return bool(steps.get("options", {}).get("chord")) or _names_a_chord(parts.get("body") or parts.get("tasks"))
-
-
-def _with_no_session(handle: Callable[..., Any]) -> Callable[..., Any]:
+def _after_every_write(handle: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(handle)
-    def without_session(*args: Any, **kwargs: Any) -> Any:
-        scope = _scope.prepare(None)
-        try:
-            _scope.enter(scope)
+    def marked(*args: Any, **kwargs: Any) -> Any:
+        with _scope.current() or Session() as session:
+            session.merge(ALL)
             return handle(*args, **kwargs)
-        finally:
-            _scope.leave(scope)
 
-    return without_session
+    return marked
 
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
@@ -75,7 +52,9 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
     parts += session.export().split(".") if session else []
     for name in [name for name in headers if name.lower() == HEADER]:
         del headers[name]
-    if parts and not _may_be_chord_callback(headers.get("id")):
+    if _may_be_chord_callback(headers.get("id")):
+        parts.append(ALL)
+    if parts:
         headers[HEADER] = ".".join(dict.fromkeys(parts))
     # A retry has a copy of its first message's headers, and a relayed message keeps its own stamp.
     if session and (_is_retry(headers.get("id")) or not copies_of(MESSAGE_HEADER, headers.items())):

@@ -5,6 +5,7 @@ import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
 
+from . import _homes
 from ._asyncio import AsyncIO
 from ._blocking import BlockingIO
 from ._bound import bind
@@ -12,6 +13,7 @@ from ._commands import Call, Change, Commands
 from ._io import IO, finish
 from ._lease import in_task, in_thread
 from ._load import Group, Source
+from ._mark import OwnMark
 from ._message import MessageId
 from ._region import Region
 from ._server import Credentials
@@ -47,9 +49,26 @@ class _Base:
                 that such a session reaches. Without it, another cluster's token fails with BADTOKEN, since a service
                 that is pointed at the wrong cluster would read with no past.
         """
-        credentials = Credentials(username, password, tls)
-        region = Region(addrs, credentials, timeout, type(self)._io(), trace is not None, several_clusters)
-        self._commands = Commands(region, trace)
+        credentials, mark = Credentials(username, password, tls), OwnMark()
+
+        def commands(io: IO) -> Commands:
+            return Commands(Region(addrs, credentials, timeout, io, trace is not None, several_clusters, mark), trace)
+
+        own = commands(io := type(self)._io())
+        if isinstance(io, AsyncIO):
+            own.blocking_twin = commands(BlockingIO())
+        self._open(own)
+
+    def _open(self, commands: Commands) -> Self:
+        self._commands = self._shared = commands  # they differ in a handle
+        _homes.opened(commands)
+        return self
+
+    async def _close(self) -> None:
+        _homes.closed(self._owner()._shared)
+        await self._shared.backend.close()
+        if self._shared.blocking_twin:
+            await self._shared.blocking_twin.backend.close()
 
     @property
     def fallbacks(self) -> int:
@@ -61,7 +80,7 @@ class _Base:
         if not isinstance(session, Session):
             raise WaypointError("INVALID", f"using takes a Session, not {type(session).__name__}")
         handle = copy.copy(self)
-        handle._commands, handle._bound = bind(self._commands, session), session
+        handle._commands, handle._bound = bind(self._shared, session), session
         return handle
 
     def _session(self) -> Session:
@@ -106,6 +125,14 @@ class Client(_Base):
     def invalidate(self, group: str) -> None:
         """Drops every row of a group in one write, which beats loads that are under way."""
         finish(self._commands.invalidate(group))
+
+    def sync(self) -> None:
+        """Adds to the session every write that any region has acknowledged so far.
+
+        It is for work that comes with no token, such as a webhook, or that follows a request's timeout. It takes a
+        round trip to the furthest region, and fails with TRYAGAIN while any region is cut off.
+        """
+        finish(self._commands.sync())
 
     def get_or_load(self, key: str, load: Callable[[], Value], ttl: TTL = None) -> bytes:
         """The value of a key; on a miss, the result of `load`, which is then cached.
@@ -170,7 +197,7 @@ class Client(_Base):
         return finish(self._commands.warm(pulled(), ttl, age, progress))
 
     def close(self) -> None:
-        finish(self._owner()._commands.backend.close())
+        finish(self._close())
 
     def __enter__(self) -> Self:
         return self._owner()
@@ -204,6 +231,9 @@ class AsyncClient(_Base):
     async def invalidate(self, group: str) -> None:
         await self._commands.invalidate(group)
 
+    async def sync(self) -> None:
+        await self._commands.sync()
+
     async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL = None) -> bytes:
         return await self._commands.get_or_load(key, load, ttl, in_task)
 
@@ -236,7 +266,7 @@ class AsyncClient(_Base):
         return await self._commands.warm(aiter(rows), ttl, age, progress)
 
     async def close(self) -> None:
-        await self._owner()._commands.backend.close()
+        await self._close()
 
     async def __aenter__(self) -> Self:
         return self._owner()

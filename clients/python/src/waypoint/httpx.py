@@ -1,18 +1,20 @@
 """Carries the token through httpx.
 
 A transport sends the current session's token, and merges the one that comes back. That includes those of redirects
-and errors, and a trailer's once the body has been read. A 2xx response without a token fails with NOTOKEN, so call
+and errors, and what either side does while a body streams. A 2xx response without a token fails with NOTOKEN, so call
 third parties with a plain client. The cache merges the tokens of many branches into one.
 """
 
-import re
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import httpx
 
+from . import _homes
 from ._http import Call
 from ._io import finish
+from ._stream import Outlet
 from .client import AsyncClient, Client
 from .errors import WaypointError
 
@@ -22,18 +24,16 @@ class Transport(httpx.BaseTransport):
         self._cache, self._base = cache, base or httpx.HTTPTransport()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        session = self._cache._session()
-        finish(self._cache._commands.compact(session))
-        request.extensions = {**request.extensions, "trace": _Tapper(request).trace}
-        call = Call(session, str(request.url))
-        with call.carrying(request.headers):
+        call = Call(self._cache._session(), self._cache._shared, _homes.blocking)
+        with _sending(request, finish(call.begin(_streams(request)))), call.carrying(request.headers):
             response = self._base.handle_request(request)
         try:
-            _receive(call, response)
+            renew = finish(call.take_header(response.status_code, response.headers))
         except WaypointError:
             response.close()
             raise
-        finish(self._cache._commands.compact_after_call(session, quick=True))
+        if renew:
+            response.stream = _Received(response.stream, renew)
         return response
 
     def close(self) -> None:
@@ -45,100 +45,77 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._cache, self._base = cache, base or httpx.AsyncHTTPTransport()
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        session = self._cache._session()
-        await self._cache._commands.compact(session)
-        request.extensions = {**request.extensions, "trace": _Tapper(request).async_trace}
-        call = Call(session, str(request.url))
-        with call.carrying(request.headers):
+        call = Call(self._cache._session(), self._cache._shared, _homes.in_loop)
+        with _sending(request, await call.begin(_streams(request))), call.carrying(request.headers):
             response = await self._base.handle_async_request(request)
         try:
-            _receive(call, response)
+            renew = await call.take_header(response.status_code, response.headers)
         except WaypointError:
             await response.aclose()
             raise
-        await self._cache._commands.compact_after_call(session, quick=True)
+        if renew:
+            response.stream = _Received(response.stream, renew)
         return response
 
     async def aclose(self) -> None:
         await self._base.aclose()
 
 
-def _receive(call: Call, response: httpx.Response) -> None:
-    if response.http_version == "HTTP/2":
-        raise WaypointError("UNSUPPORTED", "httpx hides the trailers of HTTP/2, which may hold a token; use HTTP/1.1")
-    tail = getattr(response.extensions.get("network_stream"), "waypoint_tail", None)
-    chunked = response.headers.get("transfer-encoding", "").lower() == "chunked"
-    call.take_header(response.status_code, response.headers, bool(tail and chunked))
-    if tail and chunked:
-        response.stream = _TrailedBody(response.stream, tail, call)
+def _streams(request: httpx.Request) -> bool:
+    return not isinstance(request.stream, httpx.ByteStream)
 
 
-# httpx discards trailers. So each connection keeps the last bytes that it has read, where they are once a body ends.
-
-_TAIL_BYTES = 16 << 10
-_CONNECTED = ("connect_tcp.complete", "connect_unix_socket.complete", "start_tls.complete")
-_TRAILER = re.compile(rb"\r\n0\r\n((?:[^\r\n:]+:[^\r\n]*\r\n)+)\r\n\Z")
-
-
-class _Tail:
-    def __init__(self, stream: Any) -> None:
-        self._read, self.data = stream.read, b""
-        stream.waypoint_tail = self
-
-    def read(self, *args: Any, **kwargs: Any) -> bytes:
-        return self._keep(self._read(*args, **kwargs))
-
-    async def async_read(self, *args: Any, **kwargs: Any) -> bytes:
-        return self._keep(await self._read(*args, **kwargs))
-
-    def _keep(self, data: bytes) -> bytes:
-        self.data = (self.data + data[-_TAIL_BYTES:])[-_TAIL_BYTES:]
-        return data
+@contextmanager
+def _sending(request: httpx.Request, outlet: Outlet | None) -> Iterator[None]:
+    body = request.stream
+    try:
+        if outlet:
+            request.stream = _Sent(body, outlet)
+        yield
+    finally:
+        if isinstance(request.stream, _Sent):  # else the transport has read it into memory
+            request.stream = body
 
 
-class _Tapper:
-    """Gives each new connection a _Tail, through httpx's trace extension, and calls the request's own trace."""
-
-    def __init__(self, request: httpx.Request) -> None:
-        self._next: Any = request.extensions.get("trace")
-        earlier = getattr(self._next, "__self__", None)
-        if isinstance(earlier, _Tapper):  # a redirect inherits its request's extensions
-            self._next = earlier._next
-
-    def trace(self, event: str, info: dict[str, Any]) -> None:
-        if event.endswith(_CONNECTED):
-            info["return_value"].read = _Tail(info["return_value"]).read
-        if self._next:
-            self._next(event, info)
-
-    async def async_trace(self, event: str, info: dict[str, Any]) -> None:
-        if event.endswith(_CONNECTED):
-            info["return_value"].read = _Tail(info["return_value"]).async_read
-        if self._next:
-            await self._next(event, info)
-
-
-class _TrailedBody(httpx.SyncByteStream, httpx.AsyncByteStream):
-    def __init__(self, body: Any, tail: _Tail, call: Call) -> None:
-        self._body, self._tail, self._call = body, tail, call
+class _Sent(httpx.SyncByteStream, httpx.AsyncByteStream):
+    def __init__(self, body: Any, outlet: Outlet) -> None:
+        self._body, self._outlet = body, outlet
 
     def __iter__(self) -> Iterator[bytes]:
-        yield from self._body
-        self._merge()
+        for piece in self._body:
+            finish(self._outlet.settle())
+            yield piece
+        finish(self._outlet.settle())
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        async for chunk in self._body:
-            yield chunk
-        self._merge()
+        async for piece in self._body:
+            await self._outlet.settle()
+            yield piece
+        await self._outlet.settle()
+
+
+class _Received(httpx.SyncByteStream, httpx.AsyncByteStream):
+    def __init__(self, body: Any, renew: Callable[[], None]) -> None:
+        self._body, self._renew = body, renew
+
+    def __iter__(self) -> Iterator[bytes]:
+        try:
+            for piece in self._body:
+                self._renew()
+                yield piece
+        finally:
+            self._renew()
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        try:
+            async for piece in self._body:
+                self._renew()
+                yield piece
+        finally:
+            self._renew()
 
     def close(self) -> None:
         self._body.close()
 
     async def aclose(self) -> None:
         await self._body.aclose()
-
-    def _merge(self) -> None:
-        trailer = _TRAILER.search(self._tail.data)
-        for line in trailer[1].splitlines() if trailer else ():
-            self._call.take_trailer(line)
-        self._call.end()

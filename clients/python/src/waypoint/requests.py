@@ -1,14 +1,19 @@
 """Carries the token through requests."""
 
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import requests
 from requests.adapters import HTTPAdapter
 
+from . import _homes
 from ._http import Call
 from ._io import finish
+from ._stream import WatchedFile
 from .client import Client
 from .errors import WaypointError
+
+_WHOLE = (type(None), str, bytes, bytearray, memoryview)
 
 
 def session(cache: Client) -> requests.Session:
@@ -22,7 +27,7 @@ def session(cache: Client) -> requests.Session:
 class Adapter(HTTPAdapter):
     """Sends the current session's token, and merges the one that comes back.
 
-    That includes those of redirects and errors, and a trailer's once the body has been read. A 2xx response
+    That includes those of redirects and errors, and what either side does while a body streams. A 2xx response
     without a token fails with NOTOKEN. The cache merges the tokens of many branches into one.
     """
 
@@ -36,35 +41,35 @@ class Adapter(HTTPAdapter):
         self.max_retries = self.max_retries.new(respect_retry_after_header=False)  # for the same reason
 
     def send(self, request: requests.PreparedRequest, *args: Any, **kwargs: Any) -> requests.Response:
-        current = self._cache._session()
-        finish(self._cache._commands.compact(current))
-        call = Call(current, request.url or "")
-        with call.carrying(request.headers):
-            response = super().send(request, *args, **kwargs)
-        underlying = response.raw._original_response
+        call, body = Call(self._cache._session(), self._cache._shared, _homes.blocking), request.body
         try:
-            call.take_header(response.status_code, response.headers, underlying.chunked)
+            if outlet := finish(call.begin(streams=not isinstance(body, _WHOLE))):
+                request.body = _settling(body, lambda: finish(outlet.settle()))
+            with call.carrying(request.headers):
+                response = super().send(request, *args, **kwargs)
+        finally:
+            request.body = body
+        try:
+            renew = finish(call.take_header(response.status_code, response.headers))
         except WaypointError:
             response.close()
             raise
-        finish(self._cache._commands.compact_after_call(current, quick=True))
-        if underlying.chunked and underlying.fp:
-            underlying.fp = _TrailerReader(underlying.fp, call)
+        if renew and (underlying := response.raw._original_response).fp:
+            underlying.fp = WatchedFile(underlying.fp, renew)
         return response
 
 
-class _TrailerReader:
-    """http.client and urllib3 discard trailers. In a chunked body they read only those and sizes by the line."""
+def _settling(body: Any, settle: Callable[[], None]) -> Any:
+    """A file stays one, so that a retry can rewind it."""
+    return WatchedFile(body, settle) if hasattr(body, "read") else _Pieces(body, settle)
 
-    def __init__(self, file: Any, call: Call) -> None:
-        self._file, self._call = file, call
 
-    def readline(self, *args: int) -> bytes:
-        line: bytes = self._file.readline(*args)
-        self._call.take_trailer(line)
-        if line == b"\r\n":
-            self._call.end()
-        return line
+class _Pieces:
+    def __init__(self, body: Iterable[Any], settle: Callable[[], None]) -> None:
+        self._body, self._settle = body, settle
 
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._file, name)
+    def __iter__(self) -> Iterator[Any]:
+        for piece in self._body:
+            self._settle()
+            yield piece
+        self._settle()

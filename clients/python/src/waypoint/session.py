@@ -4,11 +4,14 @@ import re
 import sys
 import threading
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Self
+from typing import TYPE_CHECKING, NamedTuple, Self
 
 from . import _exit, _scope
-from ._token import BROKEN, NEW, SEPARATOR
+from ._token import BROKEN, MAX_MARKS, NEW, SEPARATOR, is_mark
 from .errors import WaypointError
+
+if TYPE_CHECKING:
+    from ._commands import Commands
 
 HEADER = "waypoint-token"
 """The name of the token in HTTP headers and messages."""
@@ -16,6 +19,14 @@ HEADER = "waypoint-token"
 Headers = Mapping[str, object] | Iterable[tuple[str | bytes, object]]
 
 _TOKEN = re.compile(r"[A-Za-z0-9_-]+")
+
+
+class Past(NamedTuple):
+    """What a session held at one moment."""
+
+    tokens: list[str]
+    marks: list[str]
+    mark_merges: int
 
 
 class Session:
@@ -29,14 +40,16 @@ class Session:
     """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # the collector may close a stream, which merges, while it is held
         self._tokens: dict[str, None] = {}  # an ordered set
+        self._marks: dict[str, None] = {}  # of the regions that it must sync with before its next call
+        self._mark_merges = 0  # how many merges have brought any
+        self._last_client: Commands | None = None
         self._scopes: set[_scope.Scope] = set()  # its open `with` statements
         self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
         self._stamped_at = 0.0  # by the monotonic clock
         self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
         self._in_cookies = False  # a browser is to keep its tokens, each of which then takes a cookie
-        self._streaming = False  # its response has left with the token, and has yet to end
 
     @classmethod
     def from_token(cls, token: str | None) -> Self:
@@ -81,11 +94,14 @@ class Session:
 
     def export(self) -> str:
         """The token, as URL-safe text with no time limit."""
-        return ".".join(self._branches()) or NEW
+        past = self._past()
+        return ".".join([*(past.tokens or [NEW]), *past.marks])
 
     def fork(self) -> "Session":
         """An independent copy."""
-        return Session.from_token(self.export())
+        fork = Session.from_token(self.export())
+        fork._last_client = self._last_client
+        return fork
 
     def merge(self, token: str | None) -> None:
         """Adds the causal past of a token. Only its characters are checked here; a server checks the rest."""
@@ -94,9 +110,14 @@ class Session:
         parts = SEPARATOR.split(token)
         if not all(_TOKEN.fullmatch(part) for part in parts):
             raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is empty or damaged")
-        added = dict.fromkeys(part for part in parts if part not in (NEW, BROKEN))
+        added = dict.fromkeys(part for part in parts if part not in (NEW, BROKEN) and not is_mark(part))
+        marks = dict.fromkeys(filter(is_mark, parts))
+        if len(marks) > MAX_MARKS:
+            raise WaypointError("BADTOKEN", f"the token has over {MAX_MARKS} marks")
         with self._lock:
             self._tokens.update(added)
+            self._mark_merges += bool(marks)
+            self._marks.update(marks)
             self._broken |= BROKEN in parts
 
     def _export_to_caller(self) -> str:
@@ -116,6 +137,19 @@ class Session:
     def _branches(self) -> list[str]:
         with self._lock:
             return list(self._tokens)
+
+    def _past(self) -> Past:
+        with self._lock:
+            return Past(list(self._tokens), list(self._marks), self._mark_merges)
+
+    def _synced(self, sent: Past, reply: str) -> None:
+        """Takes the reply to WP.SYNC. A mark that has come since may stand for later writes, so then all stay."""
+        parts = reply.split(".")
+        self._advance(sent.tokens, ".".join(part for part in parts if not is_mark(part)))
+        left = dict.fromkeys(filter(is_mark, parts))  # for other clusters
+        with self._lock:
+            self._marks = left if self._mark_merges == sent.mark_merges else self._marks | left
+            self._mark_merges += bool(left)
 
     def _count(self) -> int:
         return len(self._tokens)

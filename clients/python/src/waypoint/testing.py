@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
+from weakref import WeakSet
 
 from ._clock import cluster_now
 from ._commands import Commands
@@ -13,7 +14,7 @@ from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Write
 from ._server import Wait
-from ._token import NEW, seal, unseal
+from ._token import ALL, NEW, is_mark, is_region_mark, seal, unseal
 from .client import AsyncClient, Client
 from .errors import WaypointError
 
@@ -28,8 +29,9 @@ class Fake:
 
     def __init__(self) -> None:
         self._model = _Model()
-        self.client, self.async_client = Client(["fake:0"]), AsyncClient(["fake:0"])
-        self.client._commands = self.async_client._commands = Commands(self._model, trace=None)
+        commands = Commands(self._model, trace=None)
+        self.client = Client.__new__(Client)._open(commands)
+        self.async_client = AsyncClient.__new__(AsyncClient)._open(commands)
 
     def settle(self) -> None:
         """Shows the writes so far to every session, as replication does in time."""
@@ -63,6 +65,11 @@ class _Write(NamedTuple):
 
 _EVERY_WRITE = -1
 _FAKE = b"\xff" + bytes(3)  # begins a token in a format that no release will use; the fake's name follows
+_MARK, _MARK_CHARS = "open-fakefake", 29
+
+_models: "WeakSet[_Model]" = WeakSet()
+_pinned: dict[str, str] = {}
+"""The token that each stream's sender last pinned, by its mark. Each stream has its own, which every fake resolves."""
 
 
 class _Model:
@@ -79,6 +86,16 @@ class _Model:
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
         self._lock = threading.Lock()
+        _models.add(self)
+
+    def mark(self) -> str:
+        return _MARK + os.urandom(8).hex()
+
+    def mark_is_due(self) -> bool:
+        return False
+
+    async def read_mark(self) -> None:
+        pass
 
     async def close(self) -> None:
         pass
@@ -94,6 +111,13 @@ class _Model:
         wait: Wait | None = None,
         deadline: float | None = None,
     ) -> Any:
+        match words:
+            case ["WP.PIN", str(token), str(header)]:
+                own = header.rpartition(".")[2]
+                _pinned[own] = token
+                return own.encode()
+            case ["WP.SYNC", str(token), *everywhere]:
+                words = ["WP.MERGE", _without_marks(f"{token}.{ALL}" if everywhere else token)]
         with self._lock:
             match words:
                 case ["WP.SET" | "WP.DEL" | "WP.ATOMIC", *_, "ID", str(write_id)]:
@@ -272,6 +296,18 @@ class _Model:
 
     def _value(self, place: int) -> Word | None:
         return self.writes[place].value if place >= 0 and self.writes[place].expires > self.elapsed else None
+
+
+def _without_marks(token: str) -> str:
+    """Puts in the place of each mark the tokens that it stands for."""
+    parts = token.split(".")
+    for mark in filter(is_region_mark, parts):  # the list grows, since a pinned token may have marks too
+        if not mark.startswith(_MARK):
+            raise WaypointError("BADTOKEN", "the mark is not from a fake")
+        parts += [part for part in _pinned.get(mark[:_MARK_CHARS], NEW).split(".") if part not in parts]
+    if ALL in parts:
+        parts += [model._token((1 << len(model.writes)) - 1).decode() for model in list(_models) if model.writes]
+    return ".".join(part for part in parts if not is_mark(part))
 
 
 def _changes(ops: Sequence[Word]) -> Iterator[Sequence[Word]]:

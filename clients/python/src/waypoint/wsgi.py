@@ -6,12 +6,16 @@ from itertools import chain, islice
 from typing import Any, Self
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
-from ._http import WITHHELD, EntryPoints, Exchange, content_length, plain_headers
-from ._reset import reset_wsgi
+from . import _homes
+from ._cookie import domain_attribute
+from ._http import WITHHELD, EntryPoints, Exchange, content_length, is_inner_layer, plain_headers
+from ._io import finish
+from ._stream import WatchedFile
 from .errors import WaypointError
 
 _ENVIRON_KEY = "HTTP_WAYPOINT_TOKEN"
 _MAX_HELD_BYTES = 64 << 10
+_IN_MEMORY: tuple[type, ...] = (type(iter([])), type(iter(())))  # Django's HttpResponse is a list, with no length
 
 
 class Middleware:
@@ -21,28 +25,44 @@ class Middleware:
     "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
     cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
 
-    The token leaves with the first chunk. A cache write after that fails with LATEWRITE. After a read, or a call to
-    another service, the response is broken off at its end with that error, unless it is a browser's event stream.
+    The token leaves with the first chunk. The caller still sees the calls made after that. If the cache cannot arrange
+    it, the rest of the body is withheld, and the server gets LATEWRITE.
+
+    `cookie_domain`, such as "example.com", shares the cookies between that domain's hosts.
     """
 
-    def __init__(self, app: WSGIApplication, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:
+    def __init__(
+        self,
+        app: WSGIApplication,
+        entry_points: Iterable[str] = (),
+        *,
+        cookies: bool = True,
+        cookie_domain: str | None = None,
+    ) -> None:
         self._app, self._entry_points, self._cookies = app, EntryPoints(entry_points), cookies
+        self._domain = domain_attribute(cookie_domain)
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
         method, sender = environ["REQUEST_METHOD"], environ.get("HTTP_WAYPOINT_SENDER")
+        token, entry_point = environ.get(_ENVIRON_KEY), self._entry_points.match(method, path)
         try:
-            exchange = Exchange(method, environ.get(_ENVIRON_KEY), self._entry_points.match(method, path), sender)
-            if self._cookies:
-                exchange.accept_cookies(environ.get("HTTP_COOKIE", ""), environ.get("HTTP_SEC_FETCH_SITE"))
+            exchange = None if is_inner_layer(token, entry_point) else Exchange(method, token, entry_point, sender)
+            if exchange and self._cookies:
+                site = environ.get("HTTP_SEC_FETCH_SITE")
+                exchange.accept_cookies(environ.get("HTTP_COOKIE", ""), site, self._domain)
         except WaypointError as error:
             body = f"{error}\n".encode()
             start_response("400 Bad Request", plain_headers(body))
             return [body]
-        response = _Response(exchange, environ, start_response)
+        if not exchange:
+            return self._app(environ, start_response)
+        response, environ = _Response(exchange, start_response), {**environ, _ENVIRON_KEY: WITHHELD}
+        if exchange.renew:
+            environ["wsgi.input"] = WatchedFile(environ["wsgi.input"], exchange.renew)
         try:
             with exchange.session:
-                response.body = self._app({**environ, _ENVIRON_KEY: WITHHELD}, response.start)
+                response.body = self._app(environ, response.start)
         except Exception as error:
             return response.begin(response.fail(error))
         return response.begin(response.parts())
@@ -51,8 +71,8 @@ class Middleware:
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, environ: WSGIEnvironment, start_response: StartResponse) -> None:
-        self._exchange, self._environ, self._start_response = exchange, environ, start_response
+    def __init__(self, exchange: Exchange, start_response: StartResponse) -> None:
+        self._exchange, self._start_response = exchange, start_response
         self._head: tuple[str, list[tuple[str, str]]] | None = None
         self._released = False  # the header has been passed on
         self._bytes_left = math.inf
@@ -79,27 +99,20 @@ class _Response:
     def parts(self) -> Iterator[bytes]:
         held: list[bytes] = []
         try:
-            for chunk in self._chunks():
-                if self._released or (chunk and not self._is_short()):
+            chunks = self._in_session(iter, self.body)
+            while (chunk := self._in_session(next, chunks, None)) is not None:
+                if self._released or (chunk and not self._is_short() and not isinstance(chunks, _IN_MEMORY)):
                     yield self._pass(chunk)
                 else:
                     held.append(chunk)
         except Exception as error:
-            if self._released and isinstance(error, WaypointError) and error.code == "LATEWRITE":
-                reset_wsgi(self._environ)
             yield from self.fail(error)
-        if self._released and self._bytes_left > 0:
-            try:
-                self._exchange.check_end()
-            except WaypointError:
-                reset_wsgi(self._environ)
-                raise
-        self._release()
+        self._release(whole=True)
+        self._settle()
         if any(held):
             yield b"".join(held)
 
     def close(self) -> None:
-        self._exchange.set_streaming(False)
         if hasattr(self.body, "close"):
             with self._exchange.session:
                 self.body.close()
@@ -112,45 +125,44 @@ class _Response:
         def answer() -> Iterator[bytes]:
             body = b"Internal Server Error\n"
             self._head = ("500 Internal Server Error", plain_headers(body))
-            self._release()
+            self._release(whole=True)
             yield body
             raise error
 
         return answer()
 
-    def _chunks(self) -> Iterator[bytes]:
+    def _in_session(self, step: Callable[..., Any], *args: Any) -> Any:
         """The session is left between chunks, when the server's own code runs."""
-
-        def take() -> bytes | None:
-            with self._exchange.session:
-                return next(chunks, None)
-
         with self._exchange.session:
-            chunks = iter(self.body)
-        return iter(take, None)
+            return step(*args)
 
     def _is_short(self) -> bool:
         length = content_length(self._head[1]) if self._head else None
         return length is not None and length <= _MAX_HELD_BYTES
 
-    def _release(self) -> None:
-        if not self._released:
-            if self._head is None:
-                raise RuntimeError("the application did not call start_response")
-            status, headers = self._head
-            self._write = self._start_response(status, self._exchange.response_headers(headers))
-            self._released = True
-            length = 0 if status.startswith(("204", "304")) else content_length(headers)
-            self._bytes_left = math.inf if length is None else length
+    def _release(self, whole: bool, first_bytes: int = 0) -> None:
+        if self._released:
+            return
+        if self._head is None:
+            raise RuntimeError("the application did not call start_response")
+        status, headers = self._head
+        length = content_length(headers)
+        self._bytes_left = math.inf if length is None else length
+        streams_by = None if whole or first_bytes >= self._bytes_left else _homes.blocking
+        headers = finish(self._exchange.response_headers(int(status[:3]), headers, streams_by))
+        self._write = self._start_response(status, headers)
+        self._released = True
 
     def _pass(self, chunk: bytes) -> bytes:
         """Comes before each part of a body that is not held."""
-        if self._released and 0 < self._bytes_left <= len(chunk):
-            self._exchange.check_end()
-        self._release()
+        self._release(whole=False, first_bytes=len(chunk))
+        self._settle()
         self._bytes_left -= len(chunk)
-        self._exchange.set_streaming(True)
         return chunk
+
+    def _settle(self) -> None:
+        if self._bytes_left > 0:
+            finish(self._exchange.settle())
 
     def _write_now(self, data: bytes) -> None:
         self._pass(data)

@@ -1,0 +1,88 @@
+"""Keeps a stream's receiver up with its sender, whose token left with the header.
+
+1. The header also carries the mark of the sender's region.
+2. Before a sender whose session has moved sends more, it pins the session's past in that region.
+3. The receiver takes the mark again after each read, and so syncs with that region before its next cache call.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from . import _homes
+from ._commands import Commands
+from ._token import ALL, NEW, SEPARATOR, is_region_mark
+from .errors import WaypointError
+from .session import Session
+
+
+class Outlet:
+    """The sender's side."""
+
+    def __init__(self, session: Session, run: _homes.Runner, client: Commands | None = None) -> None:
+        self._session, self._run, self._client = session, run, client
+        self._homes: list[Commands] = []
+        self._failure: WaypointError | None = None
+
+    async def open(self) -> list[str]:
+        """Returns the parts of the header."""
+        own = []
+        for home in await _homes.of(self._session, self._run, self._client):
+            if mark := await _homes.mark_of(home, self._run):
+                self._homes.append(home)
+                own.append(mark)
+        self._pinned = past = self._session._past()
+        header = list(dict.fromkeys([*(past.tokens or [NEW]), *past.marks, *own]))
+        self._named = [part for part in header if part != ALL]  # a receiver takes that only once
+        return header
+
+    async def settle(self) -> None:
+        """Comes before each later piece is sent, and before the end. Once it has failed, nothing more may be."""
+        if self._failure:
+            raise self._failure
+        past = self._session._past()
+        new_marks = past.mark_merges != self._pinned.mark_merges and not set(past.marks).issubset(self._named)
+        if past.tokens == self._pinned.tokens and not new_marks:
+            return
+        try:
+            if not self._homes:
+                raise WaypointError("UNAVAILABLE", "open a Waypoint client in this process that can reach its region")
+            for home in self._homes:
+                await self._run(home, lambda client: client.pin(past, ".".join(self._named)))
+        except WaypointError as error:
+            self._failure = WaypointError(
+                "LATEWRITE", f"the session moved on during a stream, and its receiver cannot be told: {error}"
+            )
+            raise self._failure from error
+        self._pinned = past
+
+
+def renewer(session: Session, header: str | None) -> Callable[[], None] | None:
+    """What the receiver calls after each read, before the application gets the bytes. A whole body needs nothing."""
+    marks = ".".join(filter(is_region_mark, SEPARATOR.split(header or "")))
+    return (lambda: session.merge(marks)) if marks else None
+
+
+class WatchedFile:
+    """Calls `after` at the end of each read."""
+
+    def __init__(self, file: Any, after: Callable[[], None]) -> None:
+        self._file, self._after = file, after
+
+    def __getattr__(self, name: str) -> Any:
+        member = getattr(self._file, name)
+
+        def read(*args: Any, **kwargs: Any) -> Any:
+            try:
+                return member(*args, **kwargs)
+            finally:
+                self._after()
+
+        return read if name.startswith(("read", "peek")) else member
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        if line := self.readline():
+            return line
+        raise StopIteration
