@@ -11,7 +11,6 @@ import httpx
 import pytest
 
 from waypoint import Session, WaypointError, _homes, _scope
-from waypoint._clock import Clock
 from waypoint.httpx import Transport
 from waypoint.testing import Fake
 
@@ -38,11 +37,6 @@ def cluster() -> Cluster:
 def session() -> Iterator[Session]:
     with Session() as session:
         yield session
-
-
-@pytest.fixture(autouse=True)
-def no_clocks_of_other_tests() -> None:
-    Clock.followed.clear()
 
 
 @pytest.fixture(autouse=True)

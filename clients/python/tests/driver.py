@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import json
 import logging
 import socket
 import sys
@@ -37,7 +38,7 @@ def failure(error: WaypointError) -> str:
 
 
 def write_id(step: Step) -> MessageId | None:
-    return MessageId(step["headers"], step["sentMs"] / 1000, step["step"]) if step["sentMs"] else None
+    return MessageId(step["headers"], step=step["step"]) if step.get("headers") is not None else None
 
 
 def row(step: Step, source: Source) -> tuple[str, int]:
@@ -115,6 +116,18 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
                 list(threads.map(set_in_thread, step["keys"]))
         case "call":
             return services.post(step["url"], data=step["value"].encode()).text
+        case "wait":
+            return requests.get(step["url"]).text
+        case "sync":
+            client.sync()
+        case "publish":
+            return ",".join(client.message_headers().values())
+        case "listen":
+            lines = services.post(step["url"], data=step["value"].encode(), stream=True).iter_lines(1)
+            return " ".join([run(client, services, each) for _ in lines for each in step["steps"]])
+        case "upload":
+            results = (f"{run(client, services, each)}\n".encode() for each in step["steps"])
+            return services.post(step["url"], data=results).text
         case other:
             raise ValueError(other)
     return "ok"
@@ -123,7 +136,9 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
 @cache
 def asynchronous(*addrs: str) -> tuple[AsyncClient, httpx.AsyncClient]:
     client = AsyncClient(**options(addrs))
-    return client, httpx.AsyncClient(transport=waypoint.httpx.AsyncTransport(client), follow_redirects=True)
+    return client, httpx.AsyncClient(
+        transport=waypoint.httpx.AsyncTransport(client), follow_redirects=True, timeout=None
+    )
 
 
 async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step) -> str:
@@ -174,44 +189,105 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             await asyncio.gather(*(client.set(key, key + step["value"]) for key in step["keys"]))
         case "call":
             return (await services.post(step["url"], content=step["value"])).text
+        case "wait":
+            return (await load()).decode()
+        case "sync":
+            await client.sync()
+        case "publish":
+            return ",".join((await client.message_headers()).values())
+        case "listen":
+            async with services.stream("POST", step["url"], content=step["value"]) as response:
+                lines = response.aiter_lines()
+                return " ".join(
+                    [await run_async(client, services, each) async for _ in lines for each in step["steps"]]
+                )
+        case "upload":
+            results = (f"{await run_async(client, services, each)}\n".encode() for each in step["steps"])
+            return (await services.post(step["url"], content=results)).text
         case other:
             raise ValueError(other)
     return "ok"
 
 
+def acts(program: Step) -> list[list[Step]]:
+    """A program's steps, cut at each flush."""
+    cut: list[list[Step]] = [[]]
+    for step in program["steps"] or ():
+        cut.append([]) if step["op"] == "flush" else cut[-1].append(step)
+    return cut
+
+
+def play(program: Step) -> Iterator[str]:
+    """Yields the pieces of a program's response."""
+    clients, cut = blocking(*program["cache"]), acts(program)
+    for act in cut:
+        results = []
+        try:
+            for step in act:
+                results.append(run(*clients, step))
+        except WaypointError as error:
+            yield " ".join([*results, failure(error)])
+            return
+        yield " ".join(results) + ("" if act is cut[-1] else "\n")
+
+
+async def play_async(program: Step) -> AsyncIterator[str]:
+    clients, cut = asynchronous(*program["cache"]), acts(program)
+    for act in cut:
+        results = []
+        try:
+            for step in act:
+                results.append(await run_async(*clients, step))
+        except WaypointError as error:
+            yield " ".join([*results, failure(error)])
+            return
+        yield " ".join(results) + ("" if act is cut[-1] else "\n")
+
+
 def serve_wsgi(listener: socket.socket) -> None:
     app = flask.Flask(__name__)
 
+    @app.post("/lines")
+    def lines() -> str:
+        return " ".join(["".join(play(json.loads(line))) for line in flask.request.stream])
+
     @app.route("/<_>", methods=["GET", "POST"])
-    def program(_: str) -> str:
-        body, results = flask.request.get_json(force=True), []
-        try:
-            for step in body["steps"]:
-                results.append(run(*blocking(*body["cache"]), step))
-        except WaypointError as error:
-            results.append(failure(error))
-        return " ".join(results)
+    def program(_: str) -> str | Iterator[str]:
+        body = flask.request.get_json(force=True)
+        return play(body) if len(acts(body)) > 1 else "".join(play(body))
+
+    def carried(environ: Any, start_response: Any) -> Any:
+        return (with_domain if environ["PATH_INFO"] == "/domain" else plain)(environ, start_response)
 
     logging.getLogger("werkzeug").setLevel(logging.WARNING)
-    carried = waypoint.wsgi.Middleware(app, entry_points=["/enter"])
+    plain = waypoint.wsgi.Middleware(app, ["/enter"])
+    with_domain = waypoint.wsgi.Middleware(app, ["/domain"], cookie_domain="larkspur.test")
     werkzeug.serving.make_server("127.0.0.1", 0, carried, threaded=True, fd=listener.fileno()).serve_forever()
 
 
 def serve_asgi(listener: socket.socket) -> None:
     app = fastapi.FastAPI()
-    app.add_middleware(waypoint.asgi.Middleware, entry_points=["/enter"])
+    app.add_middleware(waypoint.asgi.Middleware, entry_points=["/enter", "/domain"])
+
+    @app.post("/lines")
+    async def lines(request: fastapi.Request) -> fastapi.Response:
+        results, rest = [], b""
+        async for piece in request.stream():
+            *whole, rest = (rest + piece).split(b"\n")
+            results += [result for line in whole async for result in play_async(json.loads(line))]
+        return fastapi.Response(" ".join(results))
 
     @app.api_route("/{_}", methods=["GET", "POST"])
     async def program(request: fastapi.Request) -> fastapi.Response:
-        body, results = await request.json(), []
-        try:
-            for step in body["steps"]:
-                results.append(await run_async(*asynchronous(*body["cache"]), step))
-        except WaypointError as error:
-            results.append(failure(error))
-        return fastapi.Response(" ".join(results))
+        if len(acts(body := await request.json())) > 1:
+            return fastapi.responses.StreamingResponse(play_async(body))
+        return fastapi.Response("".join([piece async for piece in play_async(body)]))
 
-    uvicorn.Server(uvicorn.Config(app, log_level="warning")).run([listener])
+    async def carried(scope: Any, receive: Any, send: Any) -> None:
+        await (with_domain if scope.get("path") == "/domain" else app)(scope, receive, send)
+
+    with_domain = waypoint.asgi.Middleware(app, ["/domain"], cookie_domain="larkspur.test")
+    uvicorn.Server(uvicorn.Config(carried, log_level="warning")).run([listener])
 
 
 if __name__ == "__main__":

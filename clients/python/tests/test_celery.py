@@ -134,6 +134,7 @@ def test_token_that_a_relay_gives_is_kept(send: Any) -> None:
         assert outcome(send([key], headers={waypoint.HEADER: booking.export()})) == "v"
 
 
+@pytest.mark.usefixtures("fake")
 def test_each_message_has_a_stamp_of_its_own() -> None:
     with Session():
         given = waypoint.message_headers()

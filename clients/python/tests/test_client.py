@@ -19,7 +19,7 @@ pytestmark = pytest.mark.usefixtures("session")
 
 
 def test_fake_makes_a_redelivered_write_once(fake: Fake, session: Session) -> None:
-    headers, sent = [(b"Waypoint-Token", b"new")], time.time() - 1
+    headers, sent = [(k.title().encode(), v.encode()) for k, v in fake.client.message_headers().items()], time.time()
     write_id = MessageId(headers, sent, 0)
     fake.client.atomic([Change("status", "charging")], write_id=write_id)
     fake.client.set("status", "paid", write_id=MessageId(headers, sent, 1))

@@ -15,7 +15,7 @@ from unittest import mock
 import pytest
 from conftest import Cluster, fails
 
-from waypoint import HEADER, AsyncClient, Client, MessageId, WaypointError, _asyncio
+from waypoint import AsyncClient, Client, MessageId, WaypointError, _asyncio
 from waypoint._connection import Connection
 from waypoint._health import Health
 from waypoint._resp import Decoder, Status
@@ -122,7 +122,7 @@ def test_async_client_keeps_no_closed_loop(cluster: Cluster) -> None:
 
 def test_nothing_follows_a_refused_password_to_a_server_without_users(cluster: Cluster) -> None:
     with Client(cluster.addrs, username="nobody", password="wrong") as stranger, fails("WRONGPASS"):
-        stranger.set("stranger", "v", write_id=MessageId({HEADER: "new"}, time.time(), 0))
+        stranger.set("stranger", "v", write_id=MessageId({"waypoint-message": "m0"}, step=0))
     time.sleep(0.3)
     with Client(cluster.addrs) as cache:
         assert cache.get("stranger") is None

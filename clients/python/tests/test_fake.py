@@ -1,7 +1,5 @@
 """The fake gives no older rows than servers would, and refuses the messages that they do."""
 
-import time
-
 import pytest
 
 from waypoint import MessageId, Row, Session, WaypointError, message_headers
@@ -28,8 +26,7 @@ def test_fake_disputes_a_revision_after_a_warmed_row_with_none() -> None:
 
 
 def test_fake_refuses_a_message_whose_worker_has_read_a_later_write() -> None:
-    fake, write_id = Fake(), MessageId(message_headers(), time.time(), 0)
-    time.sleep(0.001)
+    fake, write_id = Fake(), MessageId(message_headers(), step=0)
     fake.client.set("hold", "cancelled")
     fake.settle()
     with Session():
@@ -44,8 +41,7 @@ def test_fake_refuses_a_message_whose_worker_has_read_a_later_write() -> None:
 def test_fake_counts_a_ttl_from_the_sending() -> None:
     fake = Fake()
     fake.advance(10)
-    write_id = MessageId(message_headers(), time.time(), 0)
-    time.sleep(0.001)
+    write_id = MessageId(message_headers(), step=0)
     fake.advance(2)
     with pytest.raises(WaypointError, match="already expired"):
         fake.client.set("hold", "held", 2, write_id=write_id)

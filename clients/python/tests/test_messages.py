@@ -1,95 +1,101 @@
-"""The stamps that tell a session's messages apart."""
+"""A server's stamp dates a message, whatever the clock of its sender says."""
 
+import asyncio
 import time
+from collections.abc import Iterator
 
 import pytest
 from conftest import Cluster, fails
 
-from waypoint import MESSAGE_HEADER, Client, MessageId, Session, message_headers
+from waypoint import HEADER, MESSAGE_HEADER, AsyncClient, Client, MessageId, Session, message_headers
 from waypoint._clock import Clock
 from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
 
 
-def stamp_of(headers: dict[str, str]) -> list[int]:
-    return [int(number) for number in headers[MESSAGE_HEADER].split("-")]
+@pytest.fixture(params=["cluster", "fake"])
+def cache(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[Client]:
+    with Client(cluster.addrs, timeout=60) if request.param == "cluster" else Fake().client as client:
+        yield client
 
 
-def test_two_messages_of_one_timestamp_are_two_writes_in_order(fake: Fake) -> None:
-    first, second, sent = message_headers(), message_headers(), time.time() + 60
-    assert all(a < b for a, b in zip(stamp_of(first), stamp_of(second), strict=True))
-    fake.client.set("seat", "held", write_id=MessageId(first, sent, 0))
-    fake.client.delete("seat")
-    fake.client.set("seat", "held", write_id=MessageId(iter(second.items()), sent, 0))
-    assert fake.client.get("seat") == b"held"
+@pytest.fixture
+def key(request: pytest.FixtureRequest) -> str:
+    return str(request.node.name)
 
 
-def test_a_message_is_stamped_by_the_clusters_clock(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Clock, "latest", None)
-    server = time.time() + 3600
-    Clock().follow(server, time.monotonic())
-    assert stamp_of(message_headers())[0] >= (server - 1) * 1e6
+def test_each_message_beats_the_one_before(cache: Client, key: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    now = Clock.now
+    with monkeypatch.context() as fast:
+        fast.setattr(Clock, "now", lambda clock: now(clock) + 0.2)
+        cache.set(key, "by a fast clock")
+    messages = [message_headers()]
+    for _ in range(70):  # each is sent by a callee of the last sender
+        messages.append(message_headers(Session.from_headers(messages[-1])))
+    for i, headers in enumerate(messages):
+        cache.set(key, str(i), write_id=MessageId(iter(headers.items()), step=0))
+        assert cache.get(key) == b"%d" % i
 
 
-def test_a_client_that_has_only_read_stamps_by_the_clusters_clock(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(("senders_lead", "writers_lag"), [(0.2, 0), (3600, 0), (0, 0.016), (0, 30)])
+def test_callees_write_beats_the_message_before_it(
+    cache: Client, key: str, senders_lead: float, writers_lag: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Clock, "latest", None)
-    with Client(cluster.addrs) as client:
-        client.get("seat")
-    right = time.time
-    monkeypatch.setattr(time, "time", lambda: right() + 3600)
-    assert stamp_of(message_headers())[0] < (right() + 60) * 1e6
-
-
-def test_fake_dates_a_message_by_its_sending_and_not_its_delivery(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Clock, "latest", None)
-    fake.client.set("seat", "free")
-    sender = Session()
-    held, paid = (MessageId(message_headers(sender), time.time() - 0.001, 0) for _ in range(2))
-    fake.client.set("seat", "held", write_id=held)
-    fake.client.set("seat", "paid", write_id=paid)
-    with fails("STALE"):
-        fake.client.set("seat", "held", write_id=held)
-
-
-def test_write_beats_the_message_before_it_whose_stamp_is_by_a_clock_that_is_ahead(cluster: Cluster) -> None:
-    Clock().follow(time.time() + 0.2, time.monotonic())
-    held = MessageId(message_headers(), time.time(), 0)
-    with Client(cluster.addrs) as client:
-        client.set("message:seat", "cancelled")
+    right, now = time.time, Clock.now
+    with monkeypatch.context() as fast:
+        fast.setattr(time, "time", lambda: right() + senders_lead)
+        held = MessageId(message_headers(), time.time(), 0)  # before the client's first call
+    monkeypatch.setattr(Clock, "now", lambda clock: now(clock) - writers_lag)
+    with Session.from_token(Session.current().export()):
+        cache.set(key, "cancelled")
         with fails("STALE"):
-            client.set("message:seat", "held", write_id=held)
+            cache.set(key, "held", write_id=held)
+        assert cache.get(key) == b"cancelled"
 
 
-def test_late_message_loses_in_the_fake_to_later_writes_and_steps(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Clock, "latest", None)
+def test_async_client_stamps_with_and_without_await(cluster: Cluster, key: str) -> None:
+    async def run() -> None:
+        async with AsyncClient(cluster.addrs, timeout=60) as cache:
+            first, second = message_headers(), await cache.message_headers()
+            await cache.set(key, "paid", write_id=MessageId(second, step=0))
+            with fails("STALE"):
+                await cache.set(key, "held", write_id=MessageId(first, step=0))
+
+    asyncio.run(run())
+
+
+def test_message_without_a_servers_stamp_makes_no_write(cache: Client, key: str) -> None:
+    for headers in ({HEADER: "new"}, {HEADER: "new", MESSAGE_HEADER: f"{time.time_ns() // 1000}-1"}):
+        with fails("BADID"):
+            cache.set(key, "held", write_id=MessageId(headers, step=0))
+    assert cache.get(key) is None
+
+
+def test_bad_id_is_refused(fake: Fake) -> None:
+    headers = fake.client.message_headers()
+    for args in ((headers, 0), (headers, None, 1000), ({MESSAGE_HEADER: "m 1"}, None, 0)):
+        with fails("INVALID"):
+            MessageId(*args)
+
+
+def test_message_still_carries_the_token_if_nothing_can_stamp_it(fake: Fake, caplog: pytest.LogCaptureFixture) -> None:
+    fake.client.set("seat", "held")
+    fake.client.close()
+    caplog.set_level("WARNING", "waypoint")
+    assert message_headers() == {HEADER: Session.current().export()}
+    assert "without a stamp" in caplog.text
+
+
+def test_late_message_loses_in_the_fake_to_later_writes_and_steps(fake: Fake) -> None:
     with Session():
-        headers, sent = message_headers(), time.time()
+        headers = message_headers()
         fake.client.set("hold", "cancelled")
     for key, value, step in (("hold", "held", 0), ("steps", "1", 1), ("steps", "0", 0)):
-        fake.client.set(key, value, write_id=MessageId(headers, sent, step))
+        fake.client.set(key, value, write_id=MessageId(headers, step=step))
     assert fake.client.get("hold") == b"held"
     fake.settle()
     assert fake.client.mget(["hold", "steps"]) == [b"cancelled", b"1"]
-
-
-def test_write_after_a_message_is_not_held_up_by_a_cluster_that_its_session_never_used(cluster: Cluster) -> None:
-    with Client(cluster.addrs, timeout=0.5) as client:
-        client.set("message:fare", "399")
-        Clock().follow(time.time() + 1.5, time.monotonic())
-        message_headers()
-        Clock.latest = None
-        client.set("message:fare", "455")
-
-
-def test_forks_write_beats_the_message_before_it_though_another_clusters_clock_is_ahead(cluster: Cluster) -> None:
-    with Client(cluster.addrs) as client:
-        client.set("message:berth", "free")
-        Clock().follow(time.time() + 0.2, time.monotonic())
-        held = MessageId(message_headers(), time.time(), 0)
-        with Session.current().fork():
-            client.set("message:berth", "cancelled")
-            with fails("STALE"):
-                client.set("message:berth", "held", write_id=held)
+    fake.advance(61)
+    with fails("BADID"):
+        fake.client.delete("steps", write_id=MessageId(headers, step=2))

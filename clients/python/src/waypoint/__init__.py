@@ -6,7 +6,8 @@ requests, httpx and celery carry the session from one service to the next.
 
 from ._commands import Call, Change
 from ._load import Source
-from ._message import MESSAGE_HEADER, MessageId, message_headers
+from ._message import MESSAGE_HEADER, MessageId
+from ._stamps import message_headers
 from ._warm import Row, Warmed
 from .client import AsyncClient, Client
 from .errors import WaypointError

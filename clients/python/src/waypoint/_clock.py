@@ -4,16 +4,13 @@ import math
 import re
 import secrets
 import time
-from typing import ClassVar
 
 MAX_DOUBT = 0.05
 """The longest round trip that tells the time well enough, and the largest jump of the wall clock that is ignored."""
 
 _REFRESH = 10.0
-_ID_LIFE = 60.0  # how long after its time servers take an ID
+ID_LIFE = 60.0  # how long after its time servers take an ID
 _MAX_LEAD = 0.1  # the most that an ID is dated ahead; servers allow 250 ms
-_STAMP_LIFE = 60.0  # a clock that was read this long before another no longer dates messages
-_MAX_STAMP_LAG = 10.0  # nor does one this far behind the wall clock, since that would come out of their IDs' life
 
 
 def _wall_lead() -> float:
@@ -27,11 +24,6 @@ def time_in(reply: list[bytes]) -> float:
 
 class Clock:
     """Follows cluster time on the monotonic clock. The wall clock only tells it when to ask again."""
-
-    latest: ClassVar["Clock | None"] = None
-    """The last that a server has told the time."""
-    followed: ClassVar[dict["Clock", float]] = {}
-    """The clocks of open clients, and when each was read."""
 
     def __init__(self) -> None:
         self._offset = -math.inf
@@ -57,22 +49,6 @@ class Clock:
         The clock moves only as far as that proves it wrong, so a reply that sat out a stall does no harm.
         """
         self._offset = min(max(self._offset, server - time.monotonic()), server - sent)
-        Clock.latest, Clock.followed[self] = self, time.monotonic()
-        for clock, read_at in Clock.followed.copy().items():
-            if read_at < time.monotonic() - _STAMP_LIFE:
-                clock.stop()
-
-    def stop(self) -> None:
-        """Comes as its client is closed."""
-        Clock.followed.pop(self, None)
-
-
-def cluster_now() -> float:
-    """Cluster time by the slowest clock, so that no later write is dated before it, or else the wall clock's."""
-    if not Clock.latest:
-        return time.time()
-    times = [clock.now() for clock in Clock.followed.copy() if not clock.jumped()]
-    return min((at for at in times if at > time.time() - _MAX_STAMP_LAG), default=Clock.latest.now())
 
 
 class WriteId:
@@ -115,7 +91,7 @@ class WriteId:
             return True
         age = max(time.monotonic() - self._made[0], time.time() - self._made[1])
         unseen = self._time + age + MAX_DOUBT < server
-        if self._time + _ID_LIFE < server or (unseen and expired and not self.lapsed):
+        if self._time + ID_LIFE < server or (unseen and expired and not self.lapsed):
             return False
         self.lapsed |= expired
         return True

@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -13,7 +13,7 @@ from ._io import Word
 from ._lease import Renewer
 from ._load import Command, Filler, Group, Loader, Source
 from ._merge import FEW_TOKENS, Merger, Patience
-from ._message import MessageId, last_sent
+from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
@@ -134,6 +134,9 @@ class Commands:
     async def sync(self) -> None:
         await self._merger.sync(Session.current(), self._merger.patience(quick=False), "ALL")
 
+    async def stamp(self, session: Session, quick: bool) -> str:
+        return ((await self._call(["WP.STAMP"], quick=quick, session=session))[0] or b"").decode()
+
     async def pin(self, past: Past, header: str) -> None:
         """Makes a sync of a stream's header cover that past."""
         await self.run(["WP.PIN", self._merger.join_marked(past), header])
@@ -211,7 +214,7 @@ class Commands:
         """Moves the session past the reply, and returns what follows its token."""
         session._last_client = self
         try:
-            reply = await self.run(words, write and replace(write, after=last_sent(session)), patience)
+            reply = await self.run(words, write, patience)
         except WaypointError as error:
             session._note_failure(error)
             raise

@@ -28,8 +28,6 @@ class Write:
     ttl: float = math.inf
     lapsed: Sequence[Word] = ()
     """The command that does what this one would have, once its TTL has run out."""
-    after: tuple[float, float] = (0, 0)
-    """A cluster time that its ID must follow, and the monotonic time at which that ceases to matter."""
 
 
 @dataclass(frozen=True)

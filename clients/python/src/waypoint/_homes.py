@@ -42,16 +42,16 @@ def closed(client: Commands) -> None:
         _open.pop(client, None)
 
 
-async def of(session: Session, run: Runner, fallback: Commands | None = None) -> list[Commands]:
-    """The client that the session last called, or else the oldest. If it has several clusters, also one of each."""
+async def of(session: Session, run: Runner, given: Commands | None = None) -> list[Commands]:
+    """The given client, the session's last, or else the oldest. If that has several clusters, also one of each."""
     with _lock:
         clients = list(_open)
-    first = next((client for client in (session._last_client, fallback, *clients) if client in clients), None)
+    first = given or (session._last_client if session._last_client in clients else next(iter(clients), None))
     if not first or not first.backend.several_clusters:
         return [first] if first else []
-    by_cluster: dict[str, Commands] = {}
-    for client in dict.fromkeys([first, *clients]):
-        if client.backend.several_clusters and (mark := await mark_of(client, run)):
+    by_cluster = {cluster_of(await mark_of(first, run) or ""): first}
+    for client in clients:
+        if client is not first and client.backend.several_clusters and (mark := await mark_of(client, run)):
             by_cluster.setdefault(cluster_of(mark), client)
     return list(by_cluster.values())
 

@@ -92,7 +92,6 @@ class Region:
 
     async def close(self) -> None:
         self._servers.close()
-        self._clock.stop()
 
     def deadline(self, quick: bool) -> float:
         return time.monotonic() + min(self._timeout, _QUICK if quick else math.inf)
@@ -163,10 +162,6 @@ class Region:
             await self._read_map(request.deadline)
         if request.write and self._clock.due():
             await self._read_time(request.deadline)
-        if request.write:
-            stamp, until = request.write.after
-            if (lead := min(stamp - self._clock.now(), min(until, request.deadline) - time.monotonic())) > 0:
-                await self._io.sleep(lead)
         if not str(request.words[0]).startswith("WP."):
             return await self._read_plainly(request, wait)
         detour = self._detours.of(request.words)
@@ -241,5 +236,3 @@ class Region:
             if addrs:  # its fallbacks may have to stand in for it
                 await self._ask_region(source, request.deadline)
             self._map_due = time.monotonic() + _MAP_LIFE
-            if self._clock.due():  # a program that only reads still stamps its messages
-                await self._read_time(request.deadline)

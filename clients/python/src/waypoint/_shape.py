@@ -32,6 +32,8 @@ def _shape_of(words: Sequence[Word]) -> Shape:
             return _is_token
         case "WP.GET" | "WP.MGET" | "WP.ROWS":
             return partial(_is_read, len(words) - 1)
+        case "WP.STAMP":
+            return partial(_is_read, 2)
         case "WP.LOAD":
             return partial(_is_read, 3)
         case "MGET":

@@ -7,14 +7,18 @@ others. So those sync with every region before their first cache call.
 
 import functools
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from celery import current_task, signals
 from celery.backends.base import Backend
 
-from . import _scope
-from ._message import MESSAGE_HEADER, message_headers
+from . import _homes, _scope
+from ._io import finish
+from ._message import MESSAGE_HEADER
+from ._stamps import stamped
 from ._token import ALL
+from .errors import WaypointError
 from .session import HEADER, Session, copies_of, token_in
 
 
@@ -45,6 +49,11 @@ def _after_every_write(handle: Callable[..., Any]) -> Callable[..., Any]:
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
     session = _scope.current()
+    # A retry has a copy of its first message's headers, and a relayed message keeps its own stamp.
+    if session and (_is_retry(headers.get("id")) or not copies_of(MESSAGE_HEADER, headers.items())):
+        headers.pop(MESSAGE_HEADER, None)
+        with suppress(WaypointError):  # tasks are sent while the cache is down too; only a MessageId then fails
+            headers[MESSAGE_HEADER] = finish(stamped(session, _homes.blocking, quick=True))[MESSAGE_HEADER]
     covered = _covered_by(session)
     # A token that the sender gives counts too, as when an outbox relays one that it has stored.
     given = token_in(headers)
@@ -56,9 +65,6 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
         parts.append(ALL)
     if parts:
         headers[HEADER] = ".".join(dict.fromkeys(parts))
-    # A retry has a copy of its first message's headers, and a relayed message keeps its own stamp.
-    if session and (_is_retry(headers.get("id")) or not copies_of(MESSAGE_HEADER, headers.items())):
-        headers[MESSAGE_HEADER] = message_headers(session)[MESSAGE_HEADER]
 
 
 def _covered_by(session: Session | None) -> list[str]:

@@ -17,6 +17,7 @@ from ._mark import OwnMark
 from ._message import MessageId
 from ._region import Region
 from ._server import Credentials
+from ._stamps import stamped
 from ._warm import Progress, Row, Warmed
 from ._words import TTL, Value
 from .errors import WaypointError
@@ -126,6 +127,10 @@ class Client(_Base):
         """Drops every row of a group in one write, which beats loads that are under way."""
         finish(self._commands.invalidate(group))
 
+    def message_headers(self) -> dict[str, str]:
+        """The headers for one outgoing message: the token, and a server's stamp for the worker's `MessageId`."""
+        return finish(stamped(self._session(), _homes.blocking, self._shared))
+
     def sync(self) -> None:
         """Adds to the session every write that any region has acknowledged so far.
 
@@ -230,6 +235,9 @@ class AsyncClient(_Base):
 
     async def invalidate(self, group: str) -> None:
         await self._commands.invalidate(group)
+
+    async def message_headers(self) -> dict[str, str]:
+        return await stamped(self._session(), _homes.in_loop, self._shared)
 
     async def sync(self) -> None:
         await self._commands.sync()

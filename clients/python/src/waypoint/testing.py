@@ -1,5 +1,6 @@
 """A fake cache for unit tests, which needs no cluster."""
 
+import itertools
 import math
 import os
 import threading
@@ -8,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
-from ._clock import cluster_now
+from ._clock import ID_LIFE
 from ._commands import Commands
 from ._io import Word
 from ._load import STANDBY_LAG
@@ -40,13 +41,11 @@ class Fake:
     def advance(self, seconds: float) -> None:
         """Lets time pass for TTLs. Nothing expires otherwise."""
         self._model.elapsed += seconds
-        self._model.advances.append((int(cluster_now() * 1e6), seconds))
 
 
 class _Message(NamedTuple):
     date: int
-    token: str
-    stamp: str
+    at: float  # by the time that `advance` moves
 
 
 class _Write(NamedTuple):
@@ -55,7 +54,7 @@ class _Write(NamedTuple):
     expires: float
     revision: int  # -1 for none
     made_at: float  # zero for a fill
-    dated: int  # in microseconds, by the clock of messages' stamps; zero for a fill
+    dated: int  # its place among writes and stamps; zero for a fill
     at: float  # by the time that `advance` moves
     message: _Message | None = None
     step: int = 0
@@ -82,7 +81,8 @@ class _Model:
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
         self.elapsed = 0.0
-        self.advances: list[tuple[int, float]] = []  # when each came, by the clock of messages' stamps, and its seconds
+        self._dates = itertools.count(1)
+        self._messages: dict[str, _Message] = {}  # by their stamps
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
         self._lock = threading.Lock()
@@ -150,13 +150,13 @@ class _Model:
         """A redelivered message's write only adds the first one to its session."""
         token_at = {"WP.SET": 3, "WP.DEL": 2}.get(str(words[0]), 1)
         write = (write_id, *words[:token_at], *words[token_at + 1 :])
-        message, step, known = *_message(write_id), self._past(words[token_at])
+        message, step, known = *self._message(write_id), self._past(words[token_at])
         later = {key: self._later_than(message, step, key) for key in _written_keys(words)}
         for place, other in enumerate(self.writes):
             if (later.get(other.key, 0) & known) >> place & 1 and other.message != message:
                 raise WaypointError("STALE", "a key has a write from after the message was sent")
         if write not in self._delivered:
-            first, age = len(self.writes), self._age(message)
+            first, age = len(self.writes), self.elapsed - message.at
             if words[0] == "WP.SET" and _option(words[4:], "PX", math.inf) / 1000 <= age:
                 raise WaypointError("BADID", "the ID is so old that the write has already expired")
             self._delivered[write] = self._answer(words)
@@ -168,9 +168,22 @@ class _Model:
             ]
         return self._token(known | self._past(self._delivered[write].decode()))
 
-    def _age(self, message: _Message) -> float:
-        """Only a stamp tells surely which advances followed the sending."""
-        return sum(seconds for at, seconds in self.advances if message.stamp and at > int(message.stamp.split("-")[0]))
+    def _message(self, write_id: str) -> tuple[_Message, int]:
+        """It, and the step."""
+        stamps, _, step = write_id.partition("+")
+        message = next(filter(None, map(self._messages.get, stamps.split("."))), None)
+        if not message:
+            raise WaypointError("BADID", "the message has no stamp from this fake")
+        if self.elapsed - message.at > ID_LIFE:
+            raise WaypointError("BADID", "the message is over a minute old")
+        return message, int(step)
+
+    def _stamp(self) -> bytes:
+        """Every fake takes it, since a session may use them all."""
+        stamp = f"m{os.urandom(8).hex()}"
+        for model in list(_models):
+            model._messages[stamp] = _Message(next(model._dates), model.elapsed)
+        return stamp.encode()
 
     def _later_than(self, message: _Message, step: int, key: Word) -> int:
         """The writes of a key that a message's loses to."""
@@ -178,7 +191,7 @@ class _Model:
         for place, write in enumerate(self.writes):
             if write.key == key and (write.dated > message.date or (write.message == message and write.step > step)):
                 later |= 1 << place
-        return later & ~self._past(message.token)
+        return later
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
@@ -210,6 +223,8 @@ class _Model:
                 return self._token(self._past(token) | self._fill(key, value, ticket, options))
             case ["WP.MERGE", token]:
                 return self._token(self._past(token))
+            case ["WP.STAMP", token]:
+                return [self._token(self._past(token)), self._stamp()]
             case ["MGET", *keys]:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
@@ -274,7 +289,7 @@ class _Model:
     def _store(self, key: Word, value: Word | None, options: Sequence[Word], fill: bool = False) -> int:
         """Returns what the write adds to its session's past."""
         expires = self.elapsed + _option(options, "PX", math.inf) / 1000
-        made_at, dated = (0, 0) if fill else (time.time() + self._slept, int(cluster_now() * 1e6))
+        made_at, dated = (0, 0) if fill else (time.time() + self._slept, next(self._dates))
         self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at, dated, self.elapsed))
         return self.settled | 1 << (len(self.writes) - 1)
 
@@ -319,15 +334,6 @@ def _changes(ops: Sequence[Word]) -> Iterator[Sequence[Word]]:
 
 def _written_keys(words: Sequence[Word]) -> list[Word]:
     return [change[1] for change in _changes(words[2:])] if words[0] == "WP.ATOMIC" else [words[1]]
-
-
-def _message(write_id: str) -> tuple[_Message, int]:
-    """It, and the step. As in a cluster, its stamp dates it, to within a second of the queue's timestamp."""
-    when, _, token = write_id.partition("@")
-    when, _, stamp = when.partition(":")
-    sent, step = map(int, when.split("+"))
-    date = min(max(int(stamp.partition("-")[0] or sent), sent - 1_000_000), sent + 1_000_000)
-    return _Message(date, token, stamp), step
 
 
 def _option(options: Sequence[Word], name: str, default: object) -> Any:
