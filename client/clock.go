@@ -50,7 +50,6 @@ func (c *clock) clusterTime(now time.Time) stamp.Time {
 func (c *clock) follow(server stamp.Time, sent instant) {
 	earliest, latest := int64(server-stamp.Span(c.now())), int64(server-stamp.Span(sent))
 	c.offset.Store(min(max(c.offset.Load(), earliest), latest))
-	followed.note(c)
 }
 
 func (c *clock) leadAt(now time.Time) time.Duration {

@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"regexp"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // MessageHeader names the stamp that Inject gives a message.
@@ -16,90 +16,104 @@ const MessageHeader = "waypoint-message"
 
 const (
 	maxStep = 999
-	// recountAfter is half of the counts that servers tell apart.
-	recountAfter = 64
-	// stampReach is the furthest that a stamp dates a message after the queue's timestamp.
-	stampReach = 2 * time.Second
+	// stampWait is the longest that an outage of the cache holds up a message that may go unstamped.
+	stampWait = time.Second
 )
 
-// stamps makes those of a session's messages: <unix microseconds>-<count>. The time orders
-// them, unless their token is ahead of it. The count then does, among those of one token.
-type stamps struct {
-	mu    sync.Mutex
-	at    stamp.Time
-	count int
-	token string
-	made  time.Time
+// Inject puts the token of the session in ctx into an outgoing message, with a stamp from a
+// server that dates the message; see WithMessageID. Call it for each message.
+//
+// The stamp comes through an open Client of this process. If there is none, or it gets no stamp
+// within a second, the message has only the token. Client.Inject reports that instead.
+func Inject(ctx context.Context, message Carrier) error {
+	s, err := SessionFrom(ctx)
+	if err != nil {
+		return err
+	}
+	stamping, cancel := context.WithTimeout(ctx, stampWait)
+	defer cancel()
+	if err := inject(stamping, s, message); err != nil {
+		slog.WarnContext(ctx, "waypoint: a message has no stamp, so no write can take its ID", "cause", err)
+	}
+	return nil
 }
 
-func (s *stamps) next(token string) string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.count >= recountAfter && token != s.token {
-		s.count = 0
+// Inject is the function of that name, for a message that must have this cluster's stamp.
+// After an error other than ErrNoSession, the message has only the token.
+func (c *Client) Inject(ctx context.Context, message Carrier) error {
+	s, err := SessionFrom(ctx)
+	if err != nil {
+		return err
 	}
-	s.at, s.count, s.token = max(s.at+1, followed.slowest()), s.count+1, token
-	s.made = time.Now()
-	return fmt.Sprintf("%d-%d", s.at, s.count)
+	s.noteClient(c)
+	if err = inject(ctx, s, message); c.life.Err() != nil {
+		return ErrClosed
+	}
+	return err
 }
 
-// lead returns how far the last message may be dated ahead of a cluster's clock. Its stamp may
-// be by another cluster's, and a write that did not wait that out would lose to the message.
-func (s *stamps) lead(clock *clock) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.at == 0 {
-		return 0
+func inject(ctx context.Context, s *Session, message Carrier) error {
+	stamps, err := stampsFrom(ctx, dialled.homes(s))
+	if stamps != "" || message.Get(MessageHeader) != "" { // a copied message must not keep another's
+		message.Set(MessageHeader, stamps)
 	}
-	now := time.Now()
-	return min((s.at + 1 - clock.clusterTime(now)).Duration(), stampReach-now.Sub(s.made))
+	message.Set(Header, s.Export())
+	return err
 }
 
-var stampForm = regexp.MustCompile(`^[1-9][0-9]{0,17}-[0-9]{1,18}$`)
-
-// stampOf returns what a message's stamp adds to its ID. Of several copies the last counts.
-func stampOf(message Carrier) (string, error) {
-	copies := HeaderValues(message, MessageHeader)
-	if len(copies) == 0 {
-		return "", nil
+func stampsFrom(ctx context.Context, homes []*Client) (_ string, err error) {
+	stamps := make([]string, len(homes))
+	for i, c := range homes {
+		if stamps[i], err = c.stamp(ctx); err != nil {
+			return "", err
+		}
 	}
-	last := copies[len(copies)-1]
-	if !stampForm.MatchString(last) {
-		return "", fmt.Errorf("%w: the %s header is damaged", ErrInvalid, MessageHeader)
-	}
-	return ":" + last, nil
+	return strings.Join(stamps, "."), nil
 }
+
+// stamp also moves the session to the stamp's time, so every later write in its past beats the message.
+func (c *Client) stamp(ctx context.Context) (string, error) {
+	b, err := c.begin(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer b.release()
+	b.addKeyless(1, "WP.STAMP", b.token)
+	if err := b.exchange(ctx); err != nil {
+		return "", err
+	}
+	return string(b.calls[0].rest[0].Text), nil
+}
+
+var stampForm = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,200}$`)
 
 // WithMessageID returns a context whose Set, Del, Atomic and the like take their ID from
 // a queue's message, so that a redelivery makes the same write and undoes nothing.
 //
-// Such a write counts as made when the message was sent. It beats every write that the
-// sender knew of, and loses to every later write of its key. Sent is the message's own
-// timestamp, the same in every delivery. Step, from 0 to 999, orders the writes that one
-// message makes to a key: the highest wins.
+// Such a write counts as made when Inject stamped the message. It beats every write that the
+// sender knew of, and loses to every later write of its key. Step, from 0 to 999, orders the writes
+// that one message makes to a key: the highest wins. The time is ignored.
 //
 // It never loses silently to a write that the session knows of: it fails with ErrStale and
 // changes no value. Only a later step of the same message makes it a no-op that succeeds.
 //
-// Send the message with both of the headers that Inject sets. Without its stamp, a time in
-// whole milliseconds may be another message's too. A later step that the session knows of
-// then gives ErrStale as well, and a redelivered delete drops what was filled since.
-//
-// The ID is good for 60 s after the stamp, or else after sent, and the write's TTL counts from then. Once either
-// has run out, the write fails with ErrBadID.
-func WithMessageID(ctx context.Context, message Carrier, sent time.Time, step int) (context.Context, error) {
-	if sent.UnixMicro() <= 0 || step < 0 || step > maxStep {
-		return nil, fmt.Errorf("%w: a message's ID needs its time, and a step from 0 to %d; got %v and %d", ErrInvalid, maxStep, sent, step)
+// The ID is good for 60 s after the stamp, and the write's TTL counts from then. Once either
+// has run out, the write fails with ErrBadID. A message with no stamp gets that error at once.
+func WithMessageID(ctx context.Context, message Carrier, _ time.Time, step int) (context.Context, error) {
+	if step < 0 || step > maxStep {
+		return nil, fmt.Errorf("%w: a message's ID needs a step from 0 to %d; got %d", ErrInvalid, maxStep, step)
 	}
-	sender := NewSession()
-	if err := sender.MergeHeader(HeaderValues(message, Header)); err != nil {
-		return nil, err
+	var stamp string
+	if copies := HeaderValues(message, MessageHeader); len(copies) > 0 {
+		stamp = copies[len(copies)-1]
 	}
-	stamped, err := stampOf(message)
-	if err != nil {
-		return nil, err
+	if stamp == "" {
+		return nil, fmt.Errorf("%w: the message has no %s header; its sender must call Inject with an open Client", ErrBadID, MessageHeader)
 	}
-	return context.WithValue(ctx, messageIDKey{}, fmt.Sprintf("%d+%d%s@%s", sent.UnixMicro(), step, stamped, sender.Export())), nil
+	if !stampForm.MatchString(stamp) {
+		return nil, fmt.Errorf("%w: the %s header is damaged", ErrInvalid, MessageHeader)
+	}
+	return context.WithValue(ctx, messageIDKey{}, fmt.Sprintf("%s+%d", stamp, step)), nil
 }
 
 type messageIDKey struct{}

@@ -31,11 +31,12 @@ func (c *Client) keepFresh() {
 	}
 }
 
-// refresh learns the cluster's time and the region's map.
+// refresh learns the cluster's time, and the region's mark and map.
 func (c *Client) refresh(ctx context.Context) error {
 	if err := c.readTime(ctx); err != nil {
 		return err
 	}
+	c.readMark(ctx)
 	r, err := c.ask(ctx, "CLUSTER", "SLOTS")
 	if _, refused := errors.AsType[*ServerError](err); refused {
 		return nil // a server with no map yet still takes any key
@@ -91,11 +92,6 @@ func (c *Client) readTime(ctx context.Context) error {
 // newID returns an ID for a write that is about to be sent, once its turn has come.
 func (c *Client) newID(ctx context.Context, ttl time.Duration) writeID {
 	c.giveWay(ctx)
-	if session, err := SessionFrom(ctx); err == nil {
-		if lead := session.sent.lead(&c.clock); lead > 0 {
-			ctxtime.Sleep(ctx, lead) // if that is cut short, the write fails
-		}
-	}
 	now := time.Now()
 	if c.clock.jumped(now) {
 		asking, cancel := context.WithTimeout(ctx, c.opts.Timeout/2) // the rest is the write's

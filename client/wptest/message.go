@@ -1,50 +1,64 @@
 package wptest
 
 import (
-	"cmp"
 	"errors"
-	"regexp"
+	"fmt"
 	"slices"
-	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
+
+// dates orders writes and stamps. All fakes share it, since any of them may stamp a message.
+var dates atomic.Int64
 
 // origin is what a write's ID says of it.
 type origin struct {
-	date    int64 // in unix microseconds; zero for a fill
+	date    int64 // zero for a fill
 	step    int64
-	message string // the ID but for its step; empty unless it is a message's
-	senders string // the message's token
+	message string        // the stamp; empty unless the ID is a message's
+	sentAt  time.Duration // by the time that Advance moves
 }
 
-var idForm = regexp.MustCompile(`^(\d+)(?:\+(\d+)(:(\d+)-\d+)?@(.*))?`)
+func (m *model) stamp(tokens string) []byte {
+	return resp.AppendCommand(nil, tokens, fmt.Sprintf("m%d-%d", dates.Add(1), m.now))
+}
 
-// originOf dates a message as a cluster does: by its stamp, to within a second of the queue's timestamp.
-func originOf(id string) origin {
-	parts := idForm.FindStringSubmatch(id)
-	sent, _ := strconv.ParseInt(parts[1], 10, 64)
-	if parts[2] == "" {
-		return origin{date: sent}
+func originOf(id string) (o origin, _ error) {
+	stamp, _, ofMessage := strings.Cut(id, "+")
+	if !ofMessage {
+		return origin{date: dates.Add(1)}, nil
 	}
-	step, _ := strconv.ParseInt(parts[2], 10, 64)
-	stamp, _ := strconv.ParseInt(cmp.Or(parts[4], parts[1]), 10, 64)
-	slack := time.Second.Microseconds()
-	return origin{min(max(stamp, sent-slack), sent+slack), step, parts[1] + parts[3] + "@" + parts[5], parts[5]}
+	if _, err := fmt.Sscanf(id, "m%d-%d+%d", &o.date, &o.sentAt, &o.step); err != nil {
+		return o, errors.New("BADID the message has no stamp from a fake")
+	}
+	o.message = stamp
+	return o, nil
 }
 
 // date gives writes their origin, and a message's the places of the writes that they lose to.
 // It fails if the session knows of one that is not the same message's.
-func (m *model) date(writes []write, from origin, tokens string) error {
-	senders, err := m.pastOf(cmp.Or(from.senders, tokens))
-	known, errKnown := m.pastOf(tokens)
-	if err = cmp.Or(err, errKnown); err != nil {
+func (m *model) date(writes []write, id, tokens string) error {
+	from, err := originOf(id)
+	if err != nil {
+		return err
+	}
+	known, err := m.pastOf(tokens)
+	if err != nil {
 		return err
 	}
 	for i := range writes {
 		w := &writes[i]
 		w.origin = from
+		if from.message != "" && w.expires != 0 {
+			if w.expires -= m.now - from.sentAt; w.expires <= m.now {
+				return errors.New("BADID the TTL has run out since the message was sent")
+			}
+		}
 		w.losesTo = slices.DeleteFunc(m.placesAfter(w.key, -1), func(place int) bool {
-			return from.message == "" || senders.Bit(place) == 1 || !m.writes[place].follows(from)
+			return from.message == "" || !m.writes[place].follows(from)
 		})
 		if slices.ContainsFunc(w.losesTo, func(place int) bool { return known.Bit(place) == 1 && m.writes[place].message != from.message }) {
 			return errors.New("STALE a key has a write from after the message was sent")

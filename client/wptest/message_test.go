@@ -53,8 +53,7 @@ func TestTTLCountsFromTheSending(t *testing.T) {
 	testutil.NoError(t, client.Inject(begin(t), message))
 	worker := testutil.Must(client.WithMessageID(begin(t), message, time.Now(), 0))
 	cache.Advance(30 * time.Second)
-	if err := cache.Set(worker, "hold", []byte("held"), 20*time.Second); err != nil {
-		t.Fatalf("got %v; if that is BADID, make this an ordinary test", err)
+	if err := cache.Set(worker, "hold", []byte("held"), 20*time.Second); !errors.Is(err, client.ErrBadID) {
+		t.Errorf("got %v", err)
 	}
-	t.Skip("expected to fail: the fake counts the TTL from the write")
 }

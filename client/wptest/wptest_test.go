@@ -85,10 +85,13 @@ func TestWarmedRowExpiresAtItsDeadline(t *testing.T) {
 }
 
 func TestRedeliveryUndoesNothing(t *testing.T) {
-	cache, sent := wptest.New(t), time.Now()
+	cache, sent, message := wptest.New(t), time.Now(), client.MapCarrier{}
+	if err := cache.Inject(begin(t), message); err != nil {
+		t.Fatal(err)
+	}
 	for _, last := range []string{"paid", ""} {
 		ctx := client.WithSession(t.Context(), client.NewSession())
-		once, err := client.WithMessageID(ctx, client.MapCarrier{client.Header: "new"}, sent, 0)
+		once, err := client.WithMessageID(ctx, message, sent, 0)
 		if err == nil {
 			err = cache.Set(once, "status", []byte("charging"), 0)
 		}
