@@ -18,11 +18,10 @@ const turnedAway = "BUSY " + overload.Reason
 // The first copy lands and its reply is lost, and every other is refused.
 func refusalsAfterACopy(s *stage) {
 	fromMessage := s.set("k", "v")
-	fromMessage.Headers = map[string]string{"waypoint-token": "new"}
 	for refusal, want := range map[string]string{
 		turnedAway: "!BUSY", "NOPERM": "!TRYAGAIN", "NOAUTH": "!TRYAGAIN", "ERR": "!TRYAGAIN", "BADTOKEN": "!TRYAGAIN", "OOM": "!TRYAGAIN",
 	} {
-		fromMessage.SentMs = time.Now().UnixMilli()
+	fromMessage.Headers = s.publish().headers
 		for _, write := range []step{s.set("k", "v"), s.del("k"), {Op: "atomic", Key: s.key("k"), Keys: []string{}}, fromMessage} {
 			var copies atomic.Int32
 			cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {

@@ -26,7 +26,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
-// program is a request to a driver. The path /enter is an entry point, and no other is.
+// program is a request to a driver. Its entry points are /enter, and /domain, whose cookies are
+// for larkspur.test. The body for /lines has a program on each line, which runs as it arrives.
 type program struct {
 	// Cache is the client's addresses, after the word "several" for a client of one of several
 	// clusters. A driver keeps one client for each list.
@@ -51,8 +52,14 @@ type step struct {
 	//	spread  sets each of Keys to its own name and Value, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
 	//	consume runs Steps in the session of a message with these Headers, and gives their results
+	//	publish stamps a message, and gives its token and stamp, joined with a comma
+	//	sync    covers every region's acknowledged writes
+	//	flush   sends the results so far and a newline, and has none of its own
+	//	wait    gets URL with a plain HTTP client, and gives the body
+	//	listen  is call, but runs Steps after each line of the response, and gives their results
+	//	upload  is call with a streamed body, which has a line with the result of each of Steps
 	//
-	// With SentMs, a set, del or atomic takes its ID from a message with that time, Headers and Step.
+	// With Headers, a set, del or atomic takes its ID from that message and Step.
 	Op       string   `json:"op"`
 	Key      string   `json:"key"`
 	Keys     []string `json:"keys"`
@@ -64,13 +71,12 @@ type step struct {
 
 	Headers map[string]string `json:"headers,omitempty"`
 	Steps   []step            `json:"steps,omitempty"`
-	SentMs  int64             `json:"sentMs"`
 	Step    int               `json:"step"`
 }
 
 // drivers start a service and return its URL.
 var drivers = map[string]func(*testing.T) string{
-	"go":   func(t *testing.T) string { return serve(t, wphttp.Handler(&goDriver{t: t}, "/enter")) },
+	"go":   startGoDriver,
 	"node": func(t *testing.T) string { return startService(t, exec.Command("node", "../node/dist/test/driver.js")) },
 	"python": func(t *testing.T) string {
 		return startService(t, devtest.InstallPython(t).Command("../python/tests/driver.py", "wsgi"))
@@ -112,22 +118,41 @@ type goDriver struct {
 	caches map[string]*client.Client
 }
 
+func startGoDriver(t *testing.T) string {
+	d, mux := &goDriver{t: t}, http.NewServeMux()
+	mux.Handle("/", wphttp.Handler(d, "/enter"))
+	mux.Handle("/domain", wphttp.Options{CookieDomain: "larkspur.test"}.Handler(d, "/domain"))
+	return serve(t, mux)
+}
+
 func (d *goDriver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var p program
-	if err := json.NewDecoder(r.Body).Decode(&p); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
 	var results []string
+	for programs := json.NewDecoder(r.Body); programs.More(); {
+		var p program
+		if err := programs.Decode(&p); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		results = append(results, d.runAll(r.Context(), w, p)...)
+	}
+	_, _ = io.WriteString(w, strings.Join(results, " "))
+}
+
+// runAll returns the results that it has not flushed.
+func (d *goDriver) runAll(ctx context.Context, w http.ResponseWriter, p program) (results []string) {
 	for _, s := range p.Steps {
-		result, err := d.run(r.Context(), p.Cache, s)
+		if s.Op == "flush" {
+			_, _ = fmt.Fprintln(w, strings.Join(results, " "))
+			_, results = http.NewResponseController(w).Flush(), nil
+			continue
+		}
+		result, err := d.run(ctx, p.Cache, s)
 		if err != nil {
-			results = append(results, "!"+codeOf(err))
-			break
+			return append(results, "!"+codeOf(err))
 		}
 		results = append(results, result)
 	}
-	_, _ = io.WriteString(w, strings.Join(results, " "))
+	return results
 }
 
 func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, error) {
@@ -155,8 +180,8 @@ func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, e
 
 func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, error) {
 	cache, err := d.cache(ctx, addrs)
-	if err == nil && s.SentMs != 0 {
-		ctx, err = client.WithMessageID(ctx, client.MapCarrier(s.Headers), time.UnixMilli(s.SentMs), s.Step)
+	if err == nil && s.Headers != nil && s.Op != "consume" {
+		ctx, err = client.WithMessageID(ctx, client.MapCarrier(s.Headers), time.Time{}, s.Step)
 	}
 	if err != nil {
 		return "", err
@@ -213,7 +238,52 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 		body, err := fetch(ctx, carrying, http.MethodPost, s.URL, s.Value)
 		return string(body), err
 	}
+	return d.runHop(ctx, cache, addrs, s)
+}
+
+func (d *goDriver) runHop(ctx context.Context, cache *client.Client, addrs []string, s step) (string, error) {
+	switch s.Op {
+	case "sync":
+		return "ok", cache.Sync(ctx)
+	case "publish":
+		message := client.MapCarrier{}
+		err := cache.Inject(ctx, message)
+		return message[client.Header] + "," + message[client.MessageHeader], err
+	case "wait":
+		body, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL, "")
+		return string(body), err
+	case "listen":
+		return d.listen(ctx, addrs, s)
+	case "upload":
+		lines, out := io.Pipe()
+		go func() {
+			defer out.Close()
+			for _, each := range s.Steps {
+				_, _ = fmt.Fprintln(out, d.runAll(ctx, nil, program{addrs, []step{each}})[0])
+			}
+		}()
+		body, err := send(ctx, carrying, http.MethodPost, s.URL, lines)
+		return string(body), err
+	}
 	return "", errors.New("no such step")
+}
+
+func (d *goDriver) listen(ctx context.Context, addrs []string, s step) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.URL, strings.NewReader(s.Value))
+	if err != nil {
+		return "", err
+	}
+	response, err := carrying.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	var results []string
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		results = append(results, d.runAll(ctx, nil, program{addrs, s.Steps})...)
+	}
+	return strings.Join(results, " "), lines.Err()
 }
 
 func (d *goDriver) consume(addrs []string, message step) (string, error) {
@@ -265,7 +335,11 @@ func (s step) rows(ctx context.Context) iter.Seq2[client.Row, error] {
 var carrying = &http.Client{Transport: wphttp.Transport{}}
 
 func fetch(ctx context.Context, caller *http.Client, method, url, body string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	return send(ctx, caller, method, url, strings.NewReader(body))
+}
+
+func send(ctx context.Context, caller *http.Client, method, url string, body io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return nil, err
 	}

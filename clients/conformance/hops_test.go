@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // The stories here are about the ways in which a token gets from one service to the next.
@@ -66,34 +67,29 @@ func twoClusters(s *stage) {
 }
 
 // message is a queue's.
-type message struct {
-	headers map[string]string
-	sent    time.Time
-}
+type message struct{ headers map[string]string }
 
-func (s *stage) publish() message {
-	m := s.publishUnstamped()
-	m.headers[client.MessageHeader] = fmt.Sprintf("%d-1", m.sent.UnixMicro())
-	return m
-}
+func (s *stage) publish() message { return s.publishThrough(s.east) }
 
-func (s *stage) publishUnstamped() message {
-	return message{map[string]string{client.Header: s.token}, time.Now()}
+func (s *stage) publishThrough(cache []string) message {
+	_, body, after := s.post("/run", []string{s.token}, encode(cache, step{Op: "publish"}))
+	token, stamp, ok := strings.Cut(body, ",")
+	if !ok {
+		s.Fatalf("publishing gave %q", body)
+	}
+	s.token = after
+	return message{map[string]string{client.Header: token, client.MessageHeader: stamp}}
 }
 
 // identify gives a write the ID of the message's nth step.
 func (m message) identify(n int, write step) step {
-	write.Headers, write.SentMs, write.Step = m.headers, m.sent.UnixMilli(), n
+	write.Headers, write.Step = m.headers, n
 	return write
 }
 
-func redelivery(s *stage) { redeliver(s, s.publishUnstamped) }
-
-func stampedRedelivery(s *stage) { redeliver(s, s.publish) }
-
-func redeliver(s *stage, publish func() message) {
+func redelivery(s *stage) {
 	s.want("ok ok", s.east, s.set("status", "booked"), s.set("hold", "12A"))
-	m := publish()
+	m := s.publish()
 	charging, paid, release := m.identify(0, s.set("status", "charging")), m.identify(1, s.set("status", "paid")), m.identify(0, s.del("hold"))
 	issue := m.identify(2, step{Op: "atomic", Keys: []string{s.key("ticket")}, Value: "issued", Key: s.key("draft")})
 	state := s.mget("status", "hold", "ticket")
@@ -122,33 +118,38 @@ func redeliver(s *stage, publish func() message) {
 	s.want(note, s.west, s.get("note"))
 }
 
-// Two messages have one timestamp and one token.
-func messagesOfOneMillisecond(s *stage) {
-	s.want("ok", s.east, s.set("booking", "open"))
+// skewed returns the addresses of a client in the east whose clock is off by so much.
+func (s *stage) skewed(by time.Duration) []string {
+	return s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if now := time.Now().Add(by).UnixMicro(); words[0] == "TIME" {
+			return resp.AppendCommand(nil, fmt.Sprint(now/1e6), fmt.Sprint(now%1e6))
+		}
+		return pass()
+	})
+}
+
+// The task has a fast ID in its past, and each message leaves from another request.
+func messagesInOrder(s *stage) {
+	s.want("ok", s.skewed(200*time.Millisecond), s.set("booking", "open"))
 	first, second := s.publish(), s.publish()
-	second.sent = first.sent
-	second.headers[client.MessageHeader] = fmt.Sprintf("%d-2", first.sent.UnixMicro()+1)
 	s.want("ok ok free", s.east, first.identify(1, s.set("seat", "held")), second.identify(0, s.set("seat", "free")), s.get("seat"))
 	s.want("!STALE", s.east, first.identify(1, s.set("seat", "held")))
-	// Without stamps, a lower step that the key never had is another message's.
-	m := s.publishUnstamped()
-	s.want("ok", s.east, m.identify(1, s.set("seat", "held")))
-	s.want("!STALE", s.east, m.identify(0, s.set("seat", "free")))
-	m.headers[client.MessageHeader] = "1@new"
-	s.want("!INVALID", s.east, m.identify(2, s.set("seat", "free")))
 }
 
 func messageFromAFastClock(s *stage) {
-	m := s.publishUnstamped()
-	m.sent = m.sent.Add(time.Second)
-	s.want("ok paid", s.east, m.identify(0, s.set("status", "paid")), s.get("status"))
+	m := s.publishThrough(s.skewed(200 * time.Millisecond))
+	s.want("ok", s.skewed(-30*time.Second), s.set("status", "cancelled"))
+	callees := s.token
+	s.token = m.headers[client.Header]
+	s.want("ok", s.east, m.identify(0, s.set("status", "paid")))
+	s.token += "." + callees
+	s.want("cancelled", s.east, s.get("status"))
 }
 
 // The sender writes again at once, and the worker has read that.
 func supersededMessage(s *stage) {
 	s.want("ok", s.east, s.set("status", "booked"))
 	m := s.publish()
-	m.sent = m.sent.Add(-20 * time.Second) // so its token dates it, whatever the clocks say
 	s.want("ok ok ok", s.east, s.set("note", "v"), s.set("status", "cancelled"), s.del("hold"))
 	s.want("cancelled", s.west, s.get("status"))
 	both := step{Op: "atomic", Keys: []string{s.key("ticket")}, Value: "issued", Key: s.key("status")}
@@ -159,20 +160,23 @@ func supersededMessage(s *stage) {
 }
 
 func messageFollowsItsSender(s *stage) {
-	s.want("ok", s.east, s.set("status", "booked"))
+	s.want("ok", s.skewed(200*time.Millisecond), s.set("status", "booked"))
 	m := s.publish()
-	m.sent = m.sent.Add(-20 * time.Second) // the sender's clock is slow
 	s.want("ok paid", s.west, m.identify(0, s.set("status", "paid")), s.get("status"))
 }
 
 func oldMessage(s *stage) {
 	m := s.publish()
 	s.want("!INVALID", s.east, m.identify(1000, s.set("k", "v")))
-	m.sent = m.sent.Add(-10 * time.Second)
-	s.want("!BADID", s.east, m.identify(0, s.setFor("k", "v", 5000)))
-	m.sent = m.sent.Add(-51 * time.Second)
+	time.Sleep(500 * time.Millisecond) // longer than any stamp's lead
+	s.want("!BADID", s.east, m.identify(0, s.setFor("k", "v", 100)))
+	m.headers[client.MessageHeader] = "1@new"
+	s.want("!INVALID", s.east, m.identify(0, s.set("k", "v")))
+	m.headers[client.MessageHeader] = fmt.Sprint(time.Now().UnixMicro(), "-1") // as older clients made them
+	unstamped := message{map[string]string{client.Header: s.token}}
 	for _, write := range []step{s.set("k", "v"), s.del("k"), {Op: "atomic", Keys: []string{s.key("k")}, Key: s.key("other")}} {
 		s.want("!BADID", s.east, m.identify(0, write))
+		s.want("!BADID", s.east, unstamped.identify(0, write))
 	}
 	s.want("nil", s.east, s.get("k"))
 }

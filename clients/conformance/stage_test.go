@@ -88,7 +88,7 @@ func (s *stage) post(path string, tokens []string, program string) (status int, 
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	must(s.T, err)
-	tokens = append(response.Header.Values(client.Header), response.Trailer.Values(client.Header)...)
+	tokens = response.Header.Values(client.Header)
 	return response.StatusCode, string(text), strings.Join(tokens, ".")
 }
 
