@@ -12,6 +12,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -47,9 +49,14 @@ func TestNodePackage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec",
-		"dist/test/client.test.js", "dist/test/clock.test.js", "dist/test/fake.test.js", "dist/test/http.test.js",
-		"dist/test/cookie.test.js", "dist/test/message.test.js", "dist/test/resp.test.js", "dist/test/waits.test.js", "dist/test/warm.test.js")
+	sources, err := filepath.Glob("test/*.test.ts")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec")
+	for _, source := range sources {
+		tests.Args = append(tests.Args, "dist/"+strings.TrimSuffix(source, ".ts")+".js")
+	}
 	tests.Env = append(os.Environ(), "WAYPOINT_TEST="+string(setup))
 	run(t, tests)
 }

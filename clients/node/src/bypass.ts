@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { hasCode } from "./errors.js";
 import { GROUP_PREFIX } from "./group.js";
-import { Session } from "./session.js";
+import type { Session } from "./session.js";
 
 // A session that has the database's word on a key, which the cache lacks, must not then get an older row from the cache.
 // That word may be a row that the cache did not take, or an absence that it did not. So the token gains a part, "db-" and
@@ -16,10 +16,10 @@ export class Fallbacks {
   count = 0;
   #warnAt = -Infinity;
 
-  /** Tells the operator, and the current session. */
-  note(key: string, cause: unknown): void {
+  /** Tells the operator, and the session. */
+  note(session: Session, key: string, cause: unknown): void {
     if (key.startsWith(GROUP_PREFIX)) return;
-    mark(key);
+    mark(session, key);
     this.count++;
     if (performance.now() < this.#warnAt) return;
     this.#warnAt = performance.now() + WARN_EVERY_MS;
@@ -28,9 +28,8 @@ export class Fallbacks {
   }
 }
 
-export function mark(key: string): void {
+export function mark(session: Session, key: string): void {
   if (key.startsWith(GROUP_PREFIX)) return;
-  const session = Session.current();
   const parts = session.tokens().filter((token) => /^db-[\da-f]{16}$/.test(token));
   const bit = 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64);
   const keys = parts.reduce((all, part) => all | BigInt(`0x${part.slice(3)}`), bit);

@@ -1,10 +1,12 @@
 import { Fallbacks } from "./bypass.js";
 import { WaypointError } from "./errors.js";
+import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
 import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
 import { lastSent, type MessageId } from "./message.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
+import { enableAmbient, notAmbient } from "./scope.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
 import { forServer } from "./token.js";
@@ -54,18 +56,30 @@ type Value = Buffer | null;
 /** The commands whose second argument is a value. */
 const STORES = new Set(["WP.SET", "WP.FILL"]);
 
-/** Talks to the servers of the nearest region that can serve a call. Every call uses `Session.current()`. */
-export class Client {
-  readonly #merger: Merger;
-  readonly #quick: Cache = {
-    fallbacks: new Fallbacks(),
-    now: () => this.region.now,
-    call: (name, before, after) => this.#call(name, before, after, { quick: true }),
-    together: (calls) => this.#together(calls),
-  };
+/** A client that is bound to one session. It shares that client's connections, and needs no closing. */
+export type Handle = Omit<Client, "close">;
 
-  protected constructor(private readonly region: Backend, private readonly options: Pick<Options, "trace" | "severalClusters"> = {}) {
-    this.#merger = new Merger(region, options.severalClusters === true);
+/** What a client and its handles have in common. */
+interface Shared {
+  merger: Merger;
+  fallbacks: Fallbacks;
+}
+
+/** Talks to the servers of the nearest region that can serve a call. Make calls through a handle: `using(session)`, or `request.cache`. */
+export class Client {
+  readonly #shared: Shared;
+  readonly #merger: Merger;
+  readonly #session: Session | undefined;
+
+  protected constructor(
+    private readonly region: Backend,
+    private readonly options: Pick<Options, "trace" | "severalClusters" | "ambient">,
+    handle?: { shared: Shared; session: Session },
+  ) {
+    this.#shared = handle?.shared ?? { merger: new Merger(region, options.severalClusters === true), fallbacks: new Fallbacks() };
+    this.#merger = this.#shared.merger;
+    this.#session = handle?.session;
+    if (options.ambient) enableAmbient();
   }
 
   /** Connects, and resolves once a server has answered. */
@@ -77,8 +91,31 @@ export class Client {
       region.close();
       throw error;
     }
-    return new Client(region, { trace: options.trace, severalClusters: options.severalClusters });
+    return new Client(region, { trace: options.trace, severalClusters: options.severalClusters, ambient: options.ambient });
   }
+
+  /** A handle whose calls all use this session, from whatever callback they are made. */
+  using(session: Session): Handle {
+    if (!(session instanceof Session)) throw new WaypointError("INVALID", "using takes a Session; for a token, pass Session.import(token)");
+    return this.#using(session);
+  }
+
+  #using(session: Session): Client {
+    return new Client(this.region, this.options, { shared: this.#shared, session });
+  }
+
+  /** The session that calls use: a handle's own, or with the option `ambient` the current one. */
+  get session(): Session {
+    if (!this.#session && !this.options.ambient) throw notAmbient();
+    return this.#session ?? Session.current();
+  }
+
+  /**
+   * A `fetch` that sends the session's token, joined with any that the request has, and merges the one that comes back.
+   * Use it only for services that carry the token: a 2xx response without one fails with NOTOKEN. Others may come from
+   * a proxy, and pass.
+   */
+  readonly fetch: typeof fetch = async (input, init) => fetchIn(this.#using(this.session), input, init);
 
   close(): void {
     this.region.close();
@@ -90,7 +127,7 @@ export class Client {
 
   /** How many rows read-through calls have given from the database without caching them. */
   get fallbacks(): number {
-    return this.#quick.fallbacks.count;
+    return this.#shared.fallbacks.count;
   }
 
   /** The value of a key, or null. */
@@ -173,7 +210,7 @@ export class Client {
    * Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
    */
   async warm(rows: Iterable<Row> | AsyncIterable<Row>, options: WarmOptions = {}): Promise<Warmed> {
-    const session = Session.current();
+    const { session } = this;
     const merge = async (token: string) => {
       session.merge(token);
       await this.#merger.afterCall(session, this.#merger.patience(false));
@@ -182,7 +219,7 @@ export class Client {
     return new Warmer({ region: this.region, token, expiry: expiry(options), merge }, options).run(rows);
   }
 
-  /** Shortens a token that is about to leave for another service. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
+  /** Shortens a token that is about to leave for another service. Calls and `fetch` do this themselves. In an outage it stays long, which is still right. */
   async compact(session: Session): Promise<void> {
     await this.#merger.downTo(FEW_TOKENS, session, this.#merger.patienceOfAHop(session)).catch((error: unknown) => {
       if (!(error instanceof WaypointError && error.retryable)) throw error;
@@ -194,13 +231,27 @@ export class Client {
     return this.#merger.afterCall(session, quick ? this.#merger.patience(true) : this.#merger.patienceOfAHop(session));
   }
 
+  get #quick(): Cache {
+    const { session } = this;
+    const handle = this.#session ? this : this.#using(session);
+    return {
+      session,
+      fallbacks: this.#shared.fallbacks,
+      now: () => this.region.now,
+      using: (other) => this.#using(other).#quick,
+      call: (name, before, after) => handle.#call(name, before, after, { quick: true }),
+      together: (calls) => handle.#together(calls),
+    };
+  }
+
   /** See `Cache.together`. */
-  async #together<T>(calls: (() => Promise<T>)[]): Promise<T[]> {
-    if (calls.length < 2) return Promise.all(calls.map((call) => call()));
-    const session = Session.current();
+  async #together<T>(calls: ((cache: Cache) => Promise<T>)[]): Promise<T[]> {
+    if (calls.length < 2) return Promise.all(calls.map((call) => call(this.#quick)));
+    const { session } = this;
     const sent = await this.#merger.beforeCall(session, this.#merger.patience(true));
     const page = Session.import(forServer(sent));
-    const results = await page.run(() => Promise.all(calls.map((call) => call()))).finally(() => (session.broken ||= page.broken));
+    const cache = this.#using(page).#quick;
+    const results = await Promise.all(calls.map((call) => call(cache))).finally(() => (session.broken ||= page.broken));
     const patience = this.#merger.patience(true);
     await this.#merger.downTo(FEW_TOKENS, page, patience);
     session.advance(sent, page.export());
@@ -210,7 +261,7 @@ export class Client {
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
   async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick = false }: CallOptions = {}): Promise<Value[]> {
-    const session = Session.current();
+    const { session } = this;
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
     const patience = this.#merger.patience(quick);
     const sent = await this.#merger.beforeCall(session, patience);
@@ -232,6 +283,9 @@ export class Client {
     return this.options.trace ? traced(this.options.trace, command, run) : run();
   }
 }
+
+/** The `fetch` of a handle, or of a client with the option `ambient`. */
+export const sessionFetch = (cache: Handle): typeof fetch => cache.fetch;
 
 function ttlOf({ ttlMs }: WriteOptions): number | undefined {
   return ttlMs === undefined ? undefined : checkedTtl(ttlMs);

@@ -3,7 +3,7 @@ import { Client } from "./client.js";
 import { WaypointError } from "./errors.js";
 import { STANDBY_LAG_MS } from "./load.js";
 import { nextStamp } from "./message.js";
-import type { Backend } from "./region.js";
+import type { Backend, Options } from "./region.js";
 import type { Argument } from "./server.js";
 import { NEW, seal, unseal } from "./token.js";
 
@@ -15,9 +15,9 @@ import { NEW, seal, unseal } from "./token.js";
 export class FakeClient extends Client {
   readonly #model: Model;
 
-  constructor() {
+  constructor({ ambient }: Pick<Options, "ambient"> = {}) {
     const model = new Model();
-    super(model);
+    super(model, { ambient });
     this.#model = model;
   }
 

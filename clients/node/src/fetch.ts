@@ -1,6 +1,6 @@
-import type { Client } from "./client.js";
+import type { Handle } from "./client.js";
 import { nameOf, SENDER_HEADER } from "./outgoing.js";
-import { HEADER, Session } from "./session.js";
+import { HEADER } from "./session.js";
 import { NEW } from "./token.js";
 
 // The Fetch standard's rules for redirects.
@@ -9,37 +9,30 @@ const MAX_REDIRECTS = 20;
 const BODY_HEADERS = ["content-encoding", "content-language", "content-length", "content-location", "content-type"];
 const ORIGIN_HEADERS = ["authorization", "cookie", "host", "proxy-authorization"];
 
-/**
- * A `fetch` that sends the current session's token, joined with any that the request has, and merges the one that comes
- * back: from the response, from each redirect or retry before it, and from its trailer once the body has been read.
- * Use it only for services that carry the token: a 2xx response without one fails with NOTOKEN. Others may come from
- * a proxy, and pass.
- */
-export function sessionFetch(cache: Client): typeof fetch {
-  return async (input, init) => {
-    const session = Session.current();
-    let request = new Request(input, init);
-    const { redirect } = request;
-    // Redirects are followed here, since fetch would hide their tokens.
-    const options: RequestInit = { ...init, body: undefined, headers: undefined, method: undefined, redirect: "manual" };
-    options.signal ??= input instanceof Request ? input.signal : null;
-    const streamed = Symbol.asyncIterator in Object(init?.body);
-    for (let redirects = 0; ; redirects++) {
-      const spare = redirect === "follow" && !streamed ? request.clone() : request;
-      const response = await exchange(cache, session, request, options);
-      const location = response.headers.get("location");
-      if (redirect === "manual" || !REDIRECTS.includes(response.status) || (location === null && redirect === "follow")) {
-        return redirects === 0 ? response : Object.defineProperty(response, "redirected", { value: true });
-      }
-      await response.body?.cancel();
-      if (location === null || redirect === "error") throw failure("unexpected redirect");
-      if (redirects === MAX_REDIRECTS) throw failure("redirect count exceeded");
-      request = await redirected(spare, response.status, new URL(location, request.url));
+/** `Handle.fetch`. It merges the token of the response, and of each redirect or retry before it. */
+export async function fetchIn(cache: Handle, input: string | URL | Request, init?: RequestInit): Promise<Response> {
+  let request = new Request(input, init);
+  const { redirect } = request;
+  // Redirects are followed here, since fetch would hide their tokens.
+  const options: RequestInit = { ...init, body: undefined, headers: undefined, method: undefined, redirect: "manual" };
+  options.signal ??= input instanceof Request ? input.signal : null;
+  const streamed = Symbol.asyncIterator in Object(init?.body);
+  for (let redirects = 0; ; redirects++) {
+    const spare = redirect === "follow" && !streamed ? request.clone() : request;
+    const response = await exchange(cache, request, options);
+    const location = response.headers.get("location");
+    if (redirect === "manual" || !REDIRECTS.includes(response.status) || (location === null && redirect === "follow")) {
+      return redirects === 0 ? response : Object.defineProperty(response, "redirected", { value: true });
     }
-  };
+    await response.body?.cancel();
+    if (location === null || redirect === "error") throw failure("unexpected redirect");
+    if (redirects === MAX_REDIRECTS) throw failure("redirect count exceeded");
+    request = await redirected(spare, response.status, new URL(location, request.url));
+  }
 }
 
-async function exchange(cache: Client, session: Session, request: Request, options: RequestInit): Promise<Response> {
+async function exchange(cache: Handle, request: Request, options: RequestInit): Promise<Response> {
+  const { session } = cache;
   await cache.compact(session);
   request.headers.set(HEADER, session.fork().merge(request.headers.get(HEADER) ?? NEW).export());
   request.headers.set(SENDER_HEADER, nameOf(session));

@@ -4,7 +4,7 @@ import { type Fallbacks, isMarked, mark } from "./bypass.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
-import { Session } from "./session.js";
+import type { Session } from "./session.js";
 import { checkKeys, MAX_KEYS, rowBytes } from "./words.js";
 
 /** Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary. */
@@ -23,16 +23,18 @@ export type Group = string | ((key: string) => string | undefined);
 
 /** What a load needs of its client. */
 export interface Cache {
+  readonly session: Session;
   readonly fallbacks: Fallbacks;
+  using(session: Session): Cache;
   /** Cluster time in milliseconds. */
   now(): number;
-  /** Runs "name before... token after..." in the current session, and soon gives up on a cache that is out of reach. */
+  /** Runs "name before... token after..." in the session, and soon gives up on a cache that is out of reach. */
   call(name: string, before: (string | Buffer)[], after?: Argument[]): Promise<(Buffer | null)[]>;
   /**
    * Makes calls in parallel. Each reply has a token. If they cannot be merged, this fails and the session gains none, or
    * an outage would leave it with more than a header can hold.
    */
-  together<T>(calls: (() => Promise<T>)[]): Promise<T[]>;
+  together<T>(calls: ((cache: Cache) => Promise<T>)[]): Promise<T[]>;
 }
 
 /** How long servers remember a revision, and so how far a standby may lag. */
@@ -102,7 +104,7 @@ export class Filler {
     let refusal: unknown;
     try {
       // Only WP.LOAD knows which values are too old for a session that has bypassed the cache.
-      await this.#read(!isMarked(Session.current()));
+      await this.#read(!isMarked(this.cache.session));
       refusal = await this.#awaitTurn();
     } catch (error) {
       if (!outOfReach(error)) throw error;
@@ -130,15 +132,15 @@ export class Filler {
     const values = keys.length ? await this.cache.call("WP.ROWS", keys) : [];
     const generations = new Map(groups.map((group, i) => [group, values[slots.length + i]]));
     const unstarted = groups.filter((group) => !generations.get(group));
-    const started = await this.cache.together(unstarted.map((group) => () => this.#startGeneration(groupKey(group))));
+    const started = await this.cache.together(unstarted.map((group) => (cache) => this.#startGeneration(cache, groupKey(group))));
     unstarted.forEach((group, i) => generations.set(group, started[i]));
     for (const slot of this.#missing) if (slot.group) slot.generation = generations.get(slot.group)!;
     slots.forEach((slot, i) => slot.take(values[i]));
     this.#dropFound();
   }
 
-  #startGeneration(key: string): Promise<Buffer> {
-    return new Filler(this.cache, undefined, async () => new Map([[key, { value: newGeneration(this.cache.now()) }]]), "primary").getOne(key);
+  #startGeneration(cache: Cache, key: string): Promise<Buffer> {
+    return new Filler(cache, undefined, async () => new Map([[key, { value: newGeneration(this.cache.now()) }]]), "primary").getOne(key);
   }
 
   /**
@@ -152,7 +154,7 @@ export class Filler {
       this.#began = performance.now();
       const rest = this.#missing.slice(1);
       // No reply is taken unless all are, or a late one would give a value to a key that has fallen back.
-      (await this.cache.together(rest.map((slot) => () => this.#lookUp(slot)))).forEach((reply, i) => rest[i]!.take(...reply));
+      (await this.cache.together(rest.map((slot) => (cache) => this.#lookUp(cache, slot)))).forEach((reply, i) => rest[i]!.take(...reply));
       this.#dropFound();
       if (!leased.value) return refusal;
     }
@@ -164,7 +166,7 @@ export class Filler {
     let refusal: unknown;
     try {
       for (let pause = 2; performance.now() < giveUpAt; pause = Math.min(2 * pause, MAX_POLL_MS)) {
-        slot.take(...(await this.#lookUp(slot, "LEASE", this.#id)));
+        slot.take(...(await this.#lookUp(this.cache, slot, "LEASE", this.#id)));
         if (slot.value || slot.ticket) return undefined;
         await sleep((pause * (1 + Math.random())) / 2);
       }
@@ -172,12 +174,12 @@ export class Filler {
       if (!hasCode(error, "NOPERM")) throw error;
       refusal = error;
     }
-    slot.take(...(await this.#lookUp(slot)));
+    slot.take(...(await this.#lookUp(this.cache, slot)));
     return refusal;
   }
 
-  #lookUp({ key, generation }: Slot, ...options: Argument[]): Promise<(Buffer | null)[]> {
-    return this.cache.call("WP.LOAD", [key], generation.length ? [...options, "PREFIX", generation] : options);
+  #lookUp(cache: Cache, { key, generation }: Slot, ...options: Argument[]): Promise<(Buffer | null)[]> {
+    return cache.call("WP.LOAD", [key], generation.length ? [...options, "PREFIX", generation] : options);
   }
 
   /** Loads the missing keys. Returns those that have rows, and the others. */
@@ -207,14 +209,14 @@ export class Filler {
    */
   async #noteAbsent(slots: Slot[]): Promise<void> {
     if (slots.length === 0) return;
-    const calls = slots.map(({ key, ticket }) => () => this.cache.call("WP.FILL", [key, EMPTY], [ticket ?? "", "ABSENT"]));
+    const calls = slots.map(({ key, ticket }) => (cache: Cache) => cache.call("WP.FILL", [key, EMPTY], [ticket ?? "", "ABSENT"]));
     const told = !this.#uncached && (await this.cache.together(calls).then(() => true, () => false));
-    if (!told) for (const slot of slots) mark(slot.key);
+    if (!told) for (const slot of slots) mark(this.cache.session, slot.key);
   }
 
   #giveUncached(slot: Slot, cause: unknown): void {
     slot.value = slot.row;
-    this.cache.fallbacks.note(slot.key, cause);
+    this.cache.fallbacks.note(this.cache.session, slot.key, cause);
   }
 
   async #fallBack(cause: unknown): Promise<void> {
@@ -224,9 +226,9 @@ export class Filler {
   }
 
   async #loadUnderLease(leased: Slot): Promise<void> {
-    const session = Session.current().fork();
+    const aside = this.cache.using(this.cache.session.fork());
     // If that fails, the lease soon lapses.
-    const tend = (verb: string) => void session.run(() => this.#lookUp(leased, verb, this.#id)).catch(() => {});
+    const tend = (verb: string) => void this.#lookUp(aside, leased, verb, this.#id).catch(() => {});
     const renewals = setInterval(() => (performance.now() < this.#began + LOADER_PATIENCE_MS ? tend("RENEW") : clearInterval(renewals)), RENEW_MS);
     try {
       await this.#loadAndFill(leased);
@@ -249,7 +251,7 @@ export class Filler {
       this.#missing = this.from === "primary" ? [] : absent;
       // The leased key goes last, so that whoever waits for it finds the rest too.
       for (const slots of [present.filter((slot) => slot !== leased), present.filter((slot) => slot === leased)]) {
-        const refusals = await this.cache.together(slots.map((slot) => () => this.#fill(slot))).catch((error: unknown) => slots.map(() => error));
+        const refusals = await this.cache.together(slots.map((slot) => (cache) => this.#fill(cache, slot))).catch((error: unknown) => slots.map(() => error));
         slots.forEach((slot, i) => this.#judge(slot, refusals[i], again));
         this.#filled ||= slots[0] === leased && !refusals[0];
       }
@@ -257,10 +259,10 @@ export class Filler {
   }
 
   /** Returns why the cache did not take the row, if it did not. */
-  #fill(slot: Slot): Promise<unknown> {
+  #fill(cache: Cache, slot: Slot): Promise<unknown> {
     const took = performance.now() - this.#began; // servers count a TTL from the miss
     const expiry = this.ttlMs === undefined ? [] : ["PX", Math.ceil(this.ttlMs + (took > RENEW_MS ? took : 0))];
-    const filling = this.cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
+    const filling = cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
     return filling.then(() => undefined, (error: unknown) => error);
   }
 

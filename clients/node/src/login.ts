@@ -4,7 +4,7 @@
 import { AsyncResource } from "node:async_hooks";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { fail, isChunk } from "./ending.js";
-import type { Session } from "./session.js";
+import { enter, type Scope } from "./scope.js";
 
 /**
  * How much is taken during a save before the writer is told to pause. Compression keeps the listeners for "drain" to
@@ -33,7 +33,7 @@ export class Login {
   /** Whether the response's end has waited so. */
   heldEnd = false;
 
-  constructor(private readonly request: IncomingMessage & { session?: unknown }, private readonly response: ServerResponse, private readonly session: Session) {
+  constructor(private readonly request: IncomingMessage & { session?: unknown }, private readonly response: ServerResponse, private readonly scope: Scope) {
     if ("session" in request) return; // it was loaded outside any session, so it is not kept in the cache
     Object.defineProperty(request, "session", { configurable: true, enumerable: true, get: () => this.#data, set: (data: unknown) => this.#take(data) });
   }
@@ -116,7 +116,7 @@ export class Login {
       const unsaved = data === this.request.session && isData(data) && this.changed;
       if (!unsaved && this.#underWay.size === 0) return;
       fixHeader();
-      if (unsaved) this.session.run(() => data.save((error) => (failure = error)));
+      if (unsaved) enter(this.scope, () => data.save((error) => (failure = error)));
       wait();
     };
     const finish = (end: () => unknown) => {

@@ -1,26 +1,34 @@
 import { AsyncResource } from "node:async_hooks";
 import { type IncomingMessage, ServerResponse } from "node:http";
+import type { Handle } from "./client.js";
 import { Browser, MAX_HEADER_CHARS } from "./cookie.js";
 import { bytesOf, Ending, fail, isChunk, mayTakeTrailer, onEnd } from "./ending.js";
 import { WaypointError } from "./errors.js";
 import { type Field, type Fields, isFields, pairsOf, valuesOf } from "./fields.js";
 import { Login } from "./login.js";
 import { nameOf, PROMISE_HEADER, SENDER_HEADER, watchRequests } from "./outgoing.js";
-import { answererOf, lenderTo, noteAnswered, noteRequest, wasUsed, watchLines } from "./scope.js";
+import { ambientEnabled, enter, type Scope } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
+declare module "http" {
+  interface IncomingMessage {
+    /** The cache, bound to this request's session by `middleware({ cache })`. */
+    cache: Handle;
+  }
+}
+
 export interface MiddlewareOptions {
+  /** The client that `request.cache` is a handle of. */
+  cache?: Handle;
   /** Says which requests may come without a token. Those continue the session in their cookies, or start a new one. */
   isEntryPoint?: (request: IncomingMessage) => boolean;
   /** False for a site that must set no cookies. A browser's request may then miss what its last one wrote. */
   cookies?: boolean;
 }
 
-const STRAY = "a callback from a shared connection used the cache in another request's session; use a promise, or AsyncResource.bind(callback)";
-
 /** A request has one session, however many layers of middleware it passes. */
-const sessions = new WeakMap<IncomingMessage, Session>();
+const scopes = new WeakMap<IncomingMessage, Scope>();
 /** Requests that came without a token. Their header is this middleware's own, and counts for nothing in another layer. */
 const tokenless = new WeakSet<IncomingMessage>();
 
@@ -32,35 +40,46 @@ const tokenless = new WeakSet<IncomingMessage>();
  * Use a fork of the session for work that the caller need not see.
  * A request with a damaged token, or with none unless it is an entry point, gets 400 Bad Request.
  */
-export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions = {}) {
-  watchLines();
+export function middleware({ cache, isEntryPoint, cookies = true }: MiddlewareOptions = {}) {
   watchRequests();
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
-    const session = sessions.get(request) ?? new Session();
+    const scope = scopes.get(request) ?? { session: new Session(), ended: false };
+    const { session } = scope;
     let browser: Browser | undefined;
     try {
       if (token !== undefined && !isWhole(token)) throw new WaypointError("BADTOKEN", "the token is empty, damaged or cut short");
       if (token !== undefined || !isEntryPoint?.(request)) session.merge(token);
-      if (cookies && token === undefined && !sessions.has(request)) browser = new Browser(session, request);
+      if (cookies && token === undefined && !scopes.has(request)) browser = new Browser(session, request);
     } catch (error) {
       response.writeHead(400, { "content-type": "text/plain; charset=utf-8" }).end(`${error}\n`);
       return;
     }
-    session.run(() => {
-      if (!sessions.has(request)) {
-        sessions.set(request, session);
-        noteRequest(session);
-        if (token === undefined) tokenless.add(request);
-        answerWithToken(request, response, session, browser);
-        keepCurrent(request, session);
-        // Otherwise their listeners would run in the socket's context.
-        request.emit = AsyncResource.bind(request.emit.bind(request));
-        response.emit = AsyncResource.bind(response.emit.bind(response));
-      }
+    if (!scopes.has(request)) {
+      scopes.set(request, scope);
+      if (token === undefined) tokenless.add(request);
+      answerWithToken(request, response, session, browser);
+      keepCurrent(request, session);
+    }
+    if (cache) request.cache = cache.using(session);
+    if (cache && !ambientEnabled()) return void next();
+    enter(scope, () => {
+      // Otherwise their listeners would run in the socket's context.
+      request.emit = AsyncResource.bind(request.emit.bind(request));
+      response.emit = AsyncResource.bind(response.emit.bind(response));
+      // A request whose caller has left is not over while its handler still works towards an answer.
+      const end = () => setImmediate(() => (scope.ended = true));
+      response.once("close", () => (response.headersSent ? end() : onEnd(response, end)));
       next();
     });
   };
+}
+
+/** The session of a request that has passed the middleware. */
+export function sessionOf(request: IncomingMessage): Session {
+  const scope = scopes.get(request);
+  if (!scope) throw new WaypointError("NOSESSION", "this request has not passed Waypoint's middleware");
+  return scope.session;
 }
 
 /** Lets a proxy that forwards the request's headers send the token as it stands then. */
@@ -139,16 +158,10 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   /** Whether the header leaves with the body's end, and so covers everything. */
   let whole = false;
   let promised = false;
-  const login = new Login(request, response, session);
-  /** Sessions that may have this request's writes. */
-  const lenders = new Set<Session>();
+  const login = new Login(request, response, scopes.get(request)!);
   const failIfMisled = () => {
-    // Any request may write to a begun stream whose end is not watched, as to tell a browser of news.
-    const lender = sentToken === undefined || ending ? lenderTo(session) : undefined;
-    if (lender && ending) lenders.add(lender);
-    if (lender && session.tokens().some((token) => !lender.tokens().includes(token))) fail(response, new WaypointError("NOSESSION", STRAY));
     // A service's caller refuses such a token, but a browser would go on without it.
-    else if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged or dropped"));
+    if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged or dropped"));
   };
   /** What other middleware writes between the application's `end` and the real one, while the header can still wait. */
   const putOff: Buffer[] = [];
@@ -158,9 +171,6 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     setFields(response, fields);
     const relayed = response.getHeader(HEADER);
     if (relayed !== undefined) session.relay(String(relayed));
-    // A callback from a pool may run in the session of the request that opened its connection, and have used the cache there.
-    const ambient = answererOf(session);
-    if (ambient) session.merge(ambient.export());
     const token = session.exportToCaller();
     owed &&= [];
     if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
@@ -228,24 +238,17 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         if (sentToken === undefined && isChunk(args[0])) response.writeHead(response.statusCode);
         if (ending) return ending.write(write, args) as never;
       } else if (method === "end") {
-        const ambient = answererOf(session);
-        if (promised && ambient && wasUsed(ambient)) lenders.add(ambient);
-        for (const lender of lenders) session.merge(lender.export());
         const token = session.exportToCaller();
         if (promised || (sentToken !== undefined && sentToken !== token)) addTrailers({ ...trailers, [HEADER]: token });
         ended = true;
-        ending?.end(write, owed && !owesSave && lenders.size === 0 ? owed : session.tokens());
+        ending?.end(write, owed && !owesSave ? owed : session.tokens());
       }
       return send(...args);
     };
   }
-  // A request whose caller has left is not over while its handler still works towards an answer.
-  const over = () => setImmediate(noteAnswered, session);
-  response.once("close", () => response.headersSent && over());
   onEnd(response, () => {
     failIfMisled();
     owesSave ||= sentToken !== undefined && (login.changed || login.heldEnd);
     owed ??= session.tokens();
-    over();
   });
 }

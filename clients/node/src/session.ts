@@ -44,12 +44,12 @@ export class Session {
     return Session.import(copies.length > 0 ? copies.join(".") : undefined);
   }
 
-  /** The session of the enclosing `run`. */
+  /** The session of the enclosing request or `run`. It needs a client with the option `ambient`. */
   static current(): Session {
     return currentSession();
   }
 
-  /** Calls `task`. Cache calls made by it, or by anything that it awaits, use this session. */
+  /** Calls `task`. Until that returns, or its promise settles, clients with the option `ambient` use this session in it. */
   run<T>(task: () => T): T {
     return runIn(this, task);
   }

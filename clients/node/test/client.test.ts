@@ -22,8 +22,8 @@ interface Setup {
 }
 
 const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tests with npm test")) as Setup;
-const east = await Client.connect({ addrs: [setup.east[1]] });
-const west = await Client.connect({ addrs: [setup.west] });
+const east = await Client.connect({ ambient: true, addrs: [setup.east[1]] });
+const west = await Client.connect({ ambient: true, addrs: [setup.west] });
 after(() => [east, west].forEach((client) => client.close()));
 
 inSession("a session sees its writes and deletes in another region", async () => {
@@ -106,7 +106,7 @@ test("bad input gets an error that names it", async () => {
 
 inSession("a user keeps to its grants", async (t) => {
   const password = readFileSync(`${setup.keys}/shop-password`, "utf8").trim();
-  const shop = await Client.connect({ addrs: [setup.secured], tls: { ca: readFileSync(`${setup.keys}/ca.pem`) }, username: "shop", password });
+  const shop = await Client.connect({ ambient: true, addrs: [setup.secured], tls: { ca: readFileSync(`${setup.keys}/ca.pem`) }, username: "shop", password });
   t.after(() => shop.close());
   await shop.set("cart:1", "two seats");
   await shop.invalidate("cart:all");
@@ -131,7 +131,7 @@ inSession("a secured server takes TLS and the password, and says which is missin
       return !inspect(error, { depth: null }).includes(password);
     });
   }
-  const client = await Client.connect({ addrs, tls, password });
+  const client = await Client.connect({ ambient: true, addrs, tls, password });
   t.after(() => client.close());
   const large = Buffer.alloc(400_000, "fare");
   await client.set("k", large);
@@ -139,7 +139,7 @@ inSession("a secured server takes TLS and the password, and says which is missin
 });
 
 inSession("calls move off a paused server to one learned from the cluster", async (t) => {
-  const client = await Client.connect({ addrs: [setup.east[0]] });
+  const client = await Client.connect({ ambient: true, addrs: [setup.east[0]] });
   t.after(() => client.close());
   process.kill(setup.pid, "SIGSTOP");
   t.after(() => process.kill(setup.pid, "SIGCONT"));
@@ -153,7 +153,7 @@ inSession("calls move off a paused server to one learned from the cluster", asyn
 inSession("OOM is only for a write that cannot have landed", async (t) => {
   const refusals = ["-TRYAGAIN it may have taken effect\r\n"];
   const addr = await relayTo(t, setup.west, (name) => (name === "WP.SET" ? (refusals.pop() ?? "-OOM full\r\n") : undefined));
-  const client = await Client.connect({ addrs: [addr] });
+  const client = await Client.connect({ ambient: true, addrs: [addr] });
   t.after(() => client.close());
   await assert.rejects(client.set("k", "v"), { code: "TRYAGAIN" });
   await assert.rejects(client.set("k", "v"), { code: "OOM" });
@@ -162,7 +162,7 @@ inSession("OOM is only for a write that cannot have landed", async (t) => {
 inSession("each call has a span, with its wait and its failure", async (t) => {
   const exporter = new InMemorySpanExporter();
   const tracer = new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test");
-  const traced = await Client.connect({ addrs: [setup.west], trace: spans(tracer) });
+  const traced = await Client.connect({ ambient: true, addrs: [setup.west], trace: spans(tracer) });
   t.after(() => traced.close());
   do {
     exporter.reset();
@@ -178,7 +178,7 @@ inSession("each call has a span, with its wait and its failure", async (t) => {
 
 inSession("fallbacks are counted, and logged once with their cause", async (t) => {
   const addr = await relayTo(t, setup.west, (name) => (["WP.ROWS", "WP.LOAD"].includes(name) ? "-TRYAGAIN as the test has it\r\n" : undefined));
-  const client = await Client.connect({ addrs: [addr] });
+  const client = await Client.connect({ ambient: true, addrs: [addr] });
   t.after(() => client.close());
   const warn = t.mock.method(process, "emitWarning", () => {});
   for (const key of ["a", "b", "c"]) assert.equal(String(await client.getOrLoad(`fallback:${key}`, async () => "399")), "399");
@@ -188,7 +188,7 @@ inSession("fallbacks are counted, and logged once with their cause", async (t) =
 
 inSession("a read-through checks what a write checks", async (t) => {
   const sent: string[] = [];
-  const client = await Client.connect({ addrs: setup.east, trace: ({ command }) => sent.push(command) });
+  const client = await Client.connect({ ambient: true, addrs: setup.east, trace: ({ command }) => sent.push(command) });
   t.after(() => client.close());
   await client.getOrLoad("checked:ttl", async () => "399", { ttlMs: "200" as never });
   await sleep(1000);
@@ -224,7 +224,7 @@ inSession("a key that is cut through an emoji is refused", async () => {
 inSession("neither a span nor a warning names a key that was refused", async (t) => {
   const addr = await relayTo(t, setup.west, (name) => (name === "WP.FILL" ? "-NOPERM User web has no permissions to write the 'login:5ecre7' key\r\n" : undefined));
   const exporter = new InMemorySpanExporter();
-  const client = await Client.connect({ addrs: [addr], trace: spans(new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test")) });
+  const client = await Client.connect({ ambient: true, addrs: [addr], trace: spans(new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test")) });
   t.after(() => client.close());
   const warn = t.mock.method(process, "emitWarning", () => {});
   await client.getOrLoad("login:5ecre7", async () => "ada");
@@ -241,7 +241,7 @@ inSession("parallel calls of one session do not each go through all its tokens",
     copied += all.length;
     return all;
   };
-  const patient = await Client.connect({ addrs: setup.east, timeoutMs: 30_000 });
+  const patient = await Client.connect({ ambient: true, addrs: setup.east, timeoutMs: 30_000 });
   t.after(() => patient.close());
   await Promise.all(keys.map((key) => patient.set(key, "v")));
   assert.ok(copied < 20 * keys.length && tokens().length <= 8, `${copied} tokens were copied, and ${tokens().length} are left`);
@@ -251,7 +251,7 @@ inSession("parallel calls of one session do not each go through all its tokens",
 test("a merge counts against its call's timeout", async (t) => {
   // These stand aside and are never answered, so the connection does not fall silent.
   const addr = await relayTo(t, setup.west, (name) => (["WP.MERGE", "WP.GET"].includes(name) ? "+LATER\r\n" : undefined));
-  const client = await Client.connect({ addrs: [addr], timeoutMs: 2000 });
+  const client = await Client.connect({ ambient: true, addrs: [addr], timeoutMs: 2000 });
   t.after(() => client.close());
   const [branches, began] = [Session.import(Array.from({ length: 9 }, (_, i) => `branch${i}`).join(".")), performance.now()];
   await assert.rejects(branches.run(() => client.get("k")), { code: "UNAVAILABLE" });

@@ -64,7 +64,7 @@ class Fake {
 const STALL_MS = 600;
 
 async function connect(t: TestContext, ...fakes: Fake[]): Promise<Client> {
-  const client = await Client.connect({ addrs: fakes.map((fake) => fake.addr), timeoutMs: 2000 });
+  const client = await Client.connect({ ambient: true, addrs: fakes.map((fake) => fake.addr), timeoutMs: 2000 });
   t.after(() => client.close());
   return client;
 }
@@ -182,7 +182,7 @@ inSession("no timer is negative or too long, whatever is left of a call's time",
   const timers = t.mock.method(globalThis, "setTimeout");
   const merger = new Merger({ run: async () => "merged" } as unknown as Backend, false);
   for (const deadline of [performance.now() - 1000, Infinity]) await merger.downTo(1, Session.import("a.b"), { deadline, quick: false });
-  const cache = await Client.connect({ addrs: [(await Fake.start(t)).addr], timeoutMs: 2 ** 40 });
+  const cache = await Client.connect({ ambient: true, addrs: [(await Fake.start(t)).addr], timeoutMs: 2 ** 40 });
   t.after(() => cache.close());
   await cache.set("k", "v");
   const delays = timers.mock.calls.map((call) => call.arguments[1]!);

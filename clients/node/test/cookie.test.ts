@@ -3,7 +3,7 @@ import { FakeClient, middleware } from "../src/index.js";
 import { inSession, serve } from "./serve.js";
 
 inSession("a response that only a CDN keeps lacks the cookie", async (t) => {
-  const [cache, layer] = [new FakeClient(), middleware({ isEntryPoint: () => true })];
+  const [cache, layer] = [new FakeClient({ ambient: true }), middleware({ isEntryPoint: () => true })];
   for (const [control, name, value, shared] of [
     ["public, max-age=0", "CDN-Cache-Control", "max-age=60", true],
     ["public, no-cache", "Surrogate-Control", "max-age=60", true],

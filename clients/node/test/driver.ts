@@ -2,7 +2,7 @@
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
-import { Client, MessageId, middleware, Session, sessionFetch, WaypointError } from "../src/index.js";
+import { Client, type Handle, MessageId, middleware, Session, sessionOf, WaypointError } from "../src/index.js";
 
 interface Step {
   op: string;
@@ -37,7 +37,7 @@ async function* rows(url: string, keys: string[], group: string) {
   yield* keys.map((key) => ({ key, value, group }));
 }
 
-async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, sentMs, step }: Step): Promise<string | void> {
+async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, sentMs, step }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined };
   const id = sentMs ? new MessageId(headers, sentMs, step) : undefined;
   switch (op) {
@@ -64,18 +64,20 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
     case "load":
       return show(await cache.getOrLoad(key, async () => (await fetch(url)).text(), options));
     case "consume":
-      return Session.fromHeaders(headers).run(async () => {
-        const results: string[] = [];
-        for (const each of steps) results.push((await run(cache, each)) ?? "ok");
-        return results.join(" ");
-      });
+      return runAll(cache.using(Session.fromHeaders(headers)), steps);
     case "spread":
       return void (await Promise.all(keys.map((key) => cache.set(key, key + value))));
     case "call":
-      return (await sessionFetch(cache)(url, { method: "POST", body: value })).text();
+      return (await cache.fetch(url, { method: "POST", body: value })).text();
     default:
       throw new Error(`there is no step ${op}`);
   }
+}
+
+async function runAll(cache: Handle, steps: Step[]): Promise<string> {
+  const results: string[] = [];
+  for (const step of steps) results.push((await run(cache, step)) ?? "ok");
+  return results.join(" ");
 }
 
 const caches = new Map<string, Client>();
@@ -88,7 +90,7 @@ const server = createServer((request, response) =>
     try {
       const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : { addrs }));
       caches.set(addrs.join(), cache);
-      for (const step of steps) results.push((await run(cache, step)) ?? "ok");
+      for (const step of steps) results.push((await run(cache.using(sessionOf(request)), step)) ?? "ok");
     } catch (error) {
       results.push(`!${error instanceof WaypointError ? (error.turnedAway ? "TURNEDAWAY" : error.code) : error}`);
     }

@@ -6,7 +6,7 @@ import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
 inSession("the fake shows a dropped token", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await new Session().run(() => cache.set("fare", "480"));
   cache.settle();
   await cache.set("fare", "399", { ttlMs: 1000 });
@@ -20,7 +20,7 @@ inSession("the fake shows a dropped token", async () => {
 });
 
 inSession("the fake's fill loses to a write that its miss did not see", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await cache.getOrLoad("alone", async () => "row");
   await cache.getOrLoad("raced", () => new Session().run(() => cache.set("raced", "new")).then(() => "row"));
   cache.settle();
@@ -28,7 +28,7 @@ inSession("the fake's fill loses to a write that its miss did not see", async ()
 });
 
 inSession("the fake's missing row cancels a slower load, and no write or later load", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   const lack = (key: string, meanwhile = async () => {}) =>
     new Session().run(() => cache.getOrLoadRows([key], (from) => (from === "primary" ? meanwhile() : Promise.resolve()).then(() => new Map())));
   await cache.getOrLoad("deleted", () => lack("deleted").then(() => "held"));
@@ -41,7 +41,7 @@ inSession("the fake's missing row cancels a slower load, and no write or later l
 });
 
 inSession("a loader may give any Uint8Array, and no list of numbers", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   const value = new TextEncoder().encode("a row").subarray(2);
   assert.equal(String(await cache.getOrLoadRows(["paged"], async () => new Map([["paged", { value, revision: 1 }]]))), "row");
   assert.equal(String(await cache.getOrLoadRow("revised", async () => ({ value, revision: 1 }))), "row");
@@ -50,7 +50,7 @@ inSession("a loader may give any Uint8Array, and no list of numbers", async () =
 });
 
 inSession("a gateway at an entry point forwards the session that it began", async (t) => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   const open = middleware({ isEntryPoint: () => true });
   const upstream = await serve(t, (request, response) => open(request, response, async () => response.end(await cache.get("fare"))));
   const gateway = await serve(t, (request, response) =>
@@ -65,12 +65,12 @@ inSession("a gateway at an entry point forwards the session that it began", asyn
 });
 
 inSession("the fake follows revisions, groups and writes made while warming", () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   return rowStory(cache, cache);
 });
 
 inSession("the fake makes a redelivered write once", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   const sent = Date.now() - 1000;
   const charge = () => cache.atomic([{ key: "status", value: "charging" }], { id: new MessageId({ [HEADER]: "new" }, sent, 0) });
   await charge();
@@ -83,7 +83,7 @@ inSession("the fake makes a redelivered write once", async () => {
 });
 
 inSession("a browser's cookie goes beside the application's, unless there are to be none", async (t) => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   const url = await serve(t, (request, response) =>
     middleware({ isEntryPoint: () => true, cookies: request.url === "/" })(request, response, async () => {
       await cache.set("fare", "399");
@@ -95,13 +95,13 @@ inSession("a browser's cookie goes beside the application's, unless there are to
 });
 
 inSession("a TTL without end, or a missing value, is refused", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   for (const ttlMs of [Infinity, NaN, 1e21]) await assert.rejects(cache.set("k", "v", { ttlMs }), { code: "INVALID" });
   await assert.rejects(cache.atomic([{ key: "k", value: undefined as never }]), { code: "INVALID" });
 });
 
 inSession("two fakes keep their pasts apart", async () => {
-  const [fares, profiles] = [new FakeClient(), new FakeClient()];
+  const [fares, profiles] = [new FakeClient({ ambient: true }), new FakeClient({ ambient: true })];
   await new Session().run(async () => {
     await fares.set("fare", "399");
     await profiles.set("name", "Ada");
@@ -115,7 +115,7 @@ inSession("two fakes keep their pasts apart", async () => {
 });
 
 inSession("the fake asks the primary when revisions leave a row in doubt", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await cache.del("long ago");
   cache.advance(61_000);
   await cache.set("overtaken", "new", { revision: 2 });
@@ -128,7 +128,7 @@ inSession("the fake asks the primary when revisions leave a row in doubt", async
 });
 
 inSession("the fake warms no row over a delete from just before the row's date", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await cache.del("before");
   const warming = cache.warm(["before", "during"].map((key) => ({ key, value: "row" })), { ageMs: 0 });
   await sleep(100);
@@ -137,20 +137,20 @@ inSession("the fake warms no row over a delete from just before the row's date",
 });
 
 test("the fake disputes a set that races a fill", () => new Session().run(async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await cache.getOrLoad("fare", () => cache.set("fare", "old").then(() => "new"));
   assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
 }));
 
 test("the fake disputes a revision after a warmed row with none", () => new Session().run(async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await cache.warm([{ key: "fare", value: "new" }], { ageMs: 1 });
   await cache.set("fare", "old", { revision: 4 });
   assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
 }));
 
 inSession("the fake refuses a message whose worker has read a later write", async () => {
-  const [cache, id] = [new FakeClient(), new MessageId(messageHeaders(), Date.now(), 0)];
+  const [cache, id] = [new FakeClient({ ambient: true }), new MessageId(messageHeaders(), Date.now(), 0)];
   await cache.set("hold", "cancelled");
   cache.settle();
   await new Session().run(async () => {
@@ -164,7 +164,7 @@ inSession("the fake refuses a message whose worker has read a later write", asyn
 });
 
 inSession("the fake counts a TTL from the sending", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   cache.advance(10_000);
   const id = new MessageId(messageHeaders(), Date.now(), 0);
   cache.advance(2000);

@@ -1,25 +1,24 @@
 // Tokens are opaque to this package, so these tests stand in for cache writes with tokens that only hold a name, such as "w1".
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
-import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
 import { channel } from "node:diagnostics_channel";
 import { lookup as resolveName } from "node:dns";
-import { type EventEmitter, once } from "node:events";
+import { once } from "node:events";
 import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
 import { createRequire } from "node:module";
-import { connect, createServer, type AddressInfo, type Socket, type LookupFunction } from "node:net";
+import { connect, type AddressInfo, type LookupFunction } from "node:net";
 import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setImmediate as later } from "node:timers/promises";
-import { Worker } from "node:worker_threads";
-import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+import { fetchIn } from "../src/fetch.js";
+import { type Handle, HEADER, middleware, Session } from "../src/index.js";
 import { nameOf, SENDER_HEADER } from "../src/outgoing.js";
 import { seal, unseal } from "../src/token.js";
 import { inSession, serve } from "./serve.js";
 
-const call = sessionFetch({ compact: async () => {}, compactAfterCall: async () => {} } as unknown as Client);
+const call = ((input, init) => fetchIn({ session: Session.current(), compact: async () => {}, compactAfterCall: async () => {} } as unknown as Handle, input, init)) as typeof fetch;
 const tokenOf = (name: string) => seal(Buffer.from(name.padEnd(12)));
 const seen = () => Session.current().tokens().map((token) => String(unseal(token)).trim()).sort().join(" ");
 
@@ -316,42 +315,6 @@ inSession("a token that a request is given counts too", async (t) => {
   assert.equal(await (await call(url, { headers: { [HEADER]: tokenOf("given") } })).text(), "given own");
 });
 
-inSession("a pool's callback does not succeed in another request's session", (t) => sharePool(t, false));
-inSession("a pool's callback is refused while the request that opened its connection runs", (t) => sharePool(t, true));
-
-async function sharePool(t: TestContext, lent: boolean): Promise<void> {
-  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-  await once(database, "listening");
-  let pooled: Socket | undefined;
-  let fromQueue: (() => unknown) | undefined;
-  t.after(() => (pooled?.destroy(), database.close()));
-  const [opened, released, background] = [signal(), signal(), signal()];
-  const url = await serve(t, carry((request, response) => {
-    pooled ??= connect((database.address() as AddressInfo).port, "127.0.0.1");
-    const callback = async () => {
-      const result = await write(request.url!.slice(1)).then(() => "ok", (error: { code: string }) => error.code);
-      if (request.url === "/opener") await (opened.resolve(), released.promise);
-      response.end(result);
-    };
-    if (request.url === "/opener") void once(response, "close").then(() => later()).then(() => write("background")).then(background.resolve);
-    pooled.once("data", request.url === "/bound" ? AsyncResource.bind(callback) : callback);
-    fromQueue ??= AsyncResource.bind(() => pooled!.write("query"));
-    if (request.url!.startsWith("/queued")) fromQueue();
-    else pooled.write("query");
-  }));
-  const ask = (name: string) => new Session().run(async () => [await (await call(`${url}/${name}`)).text(), seen().includes(name)]);
-  const opener = ask("opener");
-  await opened.promise;
-  assert.deepEqual(await ask("queued"), ["ok", true]);
-  if (lent) assert.deepEqual(await ask("during"), ["NOSESSION", false]);
-  released.resolve();
-  assert.deepEqual(await opener, ["ok", true]);
-  await background.promise;
-  assert.deepEqual(await ask("queuedLate"), ["NOSESSION", false]);
-  assert.deepEqual(await ask("after"), ["NOSESSION", false]);
-  assert.deepEqual(await ask("bound"), ["ok", true]);
-}
-
 inSession("only a response that a CDN may share lacks the cookie", async (t) => {
   const layer = middleware({ isEntryPoint: () => true });
   const url = await serve(t, (request, response) =>
@@ -481,48 +444,6 @@ test("a proxy that drops trailers does not stop node:http asking another port fo
   assert.deepEqual([await askedOf(dropper), await askedOf(dropper), await askedOf(sound)], ["trailers", "undefined", "trailers"]);
 });
 
-/** Each calls back from what it opens itself. The address is of a server that echoes. */
-const ownCallbacks: Record<string, (port: number, done: () => void) => unknown> = {
-  "a child's output": (_, done) => spawn("echo", ["ticket"]).stdout.once("data", done),
-  "a child's answer": (_, done) => {
-    const child = spawn("cat");
-    child.stdin.write("query");
-    child.stdout.once("data", () => (child.stdin.end(), done()));
-  },
-  "a socket's answer": (port, done) => {
-    const socket = connect(port, "127.0.0.1");
-    socket.once("data", () => (socket.destroy(), done())).write("query");
-  },
-  "a socket's second answer": (port, done) => {
-    const socket = connect(port, "127.0.0.1");
-    socket.once("data", () => socket.once("data", () => (socket.destroy(), done())).write("query")).write("hello");
-  },
-};
-
-const outcomeOfWrite = () => write("w1").then(() => "ok", (error: { code: string }) => error.code);
-
-/** Runs the work in a request's session, once that request is over. */
-async function afterResponse(t: TestContext, work: () => void): Promise<void> {
-  const url = await serve(t, carry((_, response) => once(response.end(), "close").then(() => later()).then(() => later()).then(work)));
-  await (await callers.proxy!(url)).text();
-}
-
-for (const [what, open] of Object.entries(ownCallbacks)) {
-  test(`work after the response keeps its session for ${what}`, { todo: what.includes("second") && "a pool with a queue looks the same" }, async (t) => {
-    const echo = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-    await once(echo, "listening");
-    t.after(() => echo.close());
-    assert.equal(await new Promise((resolve) => afterResponse(t, () => open((echo.address() as AddressInfo).port, () => resolve(outcomeOfWrite())))), "ok");
-  });
-}
-
-inSession("a child that serves another session does not call back in its opener's", async (t) => {
-  const child = await new Promise<ChildProcessWithoutNullStreams>((resolve) => afterResponse(t, () => resolve(spawn("cat"))));
-  t.after(() => child.stdin.end());
-  child.stdin.write("query");
-  assert.equal(await new Promise((resolve) => child.stdout.once("data", () => resolve(outcomeOfWrite()))), "NOSESSION");
-});
-
 for (const begun of [false, true]) {
   const todo = begun && "it cannot be told from work after the response";
   test(`a write that other middleware makes inside the end of a ${begun ? "stream" : "response"} is not missed`, { todo }, async (t) => {
@@ -535,65 +456,6 @@ for (const begun of [false, true]) {
     const response = await callers.proxy!(url);
     if (begun) await assert.rejects(response.text());
     else assert.deepEqual([await response.text(), response.headers.get(HEADER)], ["ok", tokenOf("w1")]);
-  });
-}
-
-/** Each opens a channel to something that echoes. The port is a server's. */
-const channels: Record<string, (t: TestContext, port: number) => { ask(): void; answers: EventEmitter; event: string }> = {
-  socket: (t, port) => {
-    const socket = connect(port, "127.0.0.1");
-    t.after(() => socket.destroy());
-    return { ask: () => socket.write("query"), answers: socket, event: "data" };
-  },
-  "forked worker": (t) => {
-    const child = spawn(process.execPath, ["-e", "process.on('message', (job) => process.send(job))"], { stdio: ["ignore", "ignore", "ignore", "ipc"] });
-    t.after(() => child.kill());
-    return { ask: () => child.send("query"), answers: child, event: "message" };
-  },
-  "worker thread": (t) => {
-    const worker = new Worker("const { parentPort: port } = require('worker_threads'); port.on('message', (job) => port.postMessage(job))", { eval: true });
-    t.after(() => worker.terminate());
-    return { ask: () => worker.postMessage("query"), answers: worker, event: "message" };
-  },
-};
-
-for (const [what, open] of Object.entries(channels)) {
-  for (const how of ["directly", "from the queue", "from the queue, for a promise"]) {
-    const todo = how.includes("promise") && "it looks like the opener's own callback, which wakes another request";
-    test(`a query that reaches a pool's ${what} ${how} is not answered with its opener's past`, { todo }, async (t) => {
-      const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-      await once(database, "listening");
-      t.after(() => database.close());
-      const read = () => outcomeOfWrite().then((outcome) => (outcome === "ok" ? seen() : outcome));
-      let query: ((callback: () => void) => void) | undefined;
-      const url = await serve(t, carry(async (request, response) => {
-        if (request.url === "/opener") {
-          const { ask, answers, event } = open(t, (database.address() as AddressInfo).port);
-          const direct = (callback: () => void) => (answers.once(event, callback), ask());
-          query = how === "directly" ? direct : AsyncResource.bind(direct);
-          direct(() => response.flushHeaders());
-        } else if (request.url === "/sound") query!(() => response.end("ok"));
-        else if (todo) response.end(await new Promise<string>((resolve) => query!(() => void read().then(resolve))));
-        else query!(() => void read().then((got) => response.end(got)));
-      }));
-      const opener = await callers.proxy!(`${url}/opener`);
-      const get = (path: string) => fetch(url + path, { headers: { [HEADER]: tokenOf("own") } }).then((response) => response.text()).catch(() => "failed");
-      const got = [await get("/"), await get("/"), await get("/sound")];
-      await opener.body!.cancel();
-      assert.deepEqual(got, [how === "directly" ? "NOSESSION" : "failed", "NOSESSION", "ok"]);
-    });
-  }
-
-  test(`work after the response keeps its session for the answer of its own ${what}`, async (t) => {
-    const echo = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-    await once(echo, "listening");
-    t.after(() => echo.close());
-    const outcome = new Promise((resolve) => afterResponse(t, () => {
-      const { ask, answers, event } = open(t, (echo.address() as AddressInfo).port);
-      answers.once(event, () => resolve(outcomeOfWrite()));
-      ask();
-    }));
-    assert.equal(await outcome, "ok");
   });
 }
 
@@ -663,34 +525,6 @@ for (const flag of ["writableEnded", "finished"] as const) {
   });
 }
 
-for (const [writes, want] of [[false, ""], [true, "other w1"]] as const) {
-  inSession(`a stream that another request ends takes ${writes ? "its past, if it has used the cache" : "nothing from its unused session"}`, async (t) => {
-    let stream: ServerResponse;
-    const url = await serve(t, carry(async (request, response) => {
-      if (request.url === "/stream") return (stream = response).write("o");
-      if (writes) await write("w1");
-      stream.end("k");
-      return response.end();
-    }));
-    const reply = await call(`${url}/stream`);
-    await Session.import(tokenOf("other")).run(() => call(url));
-    assert.deepEqual([await reply.text(), seen()], ["ok", want]);
-  });
-}
-
-test("a stream takes no token from another cluster's request that used the cache and ends it", { todo: "it looks like a job from a queue" }, (t) => new Session().run(async () => {
-  let stream: ServerResponse;
-  const url = await serve(t, carry(async (request, response) => {
-    if (request.url === "/stream") return (stream = response).write("o");
-    await write("its own");
-    stream.end("k");
-    return response.end();
-  }));
-  const reply = await call(`${url}/stream`);
-  await Session.import(tokenOf("foreign")).run(() => call(url));
-  assert.deepEqual([await reply.text(), seen()], ["ok", ""]);
-}));
-
 type Done = () => void;
 type Stream = ServerResponse & { flush: Done };
 
@@ -720,72 +554,6 @@ for (const [how, [want, handle]] of Object.entries(logins)) {
   });
 }
 
-test("a job from a queue in the process is not answered with another's past", { todo: "it looks like a request that answers a long poll" }, async (t) => {
-  const queued = signal();
-  let next: (() => void) | undefined;
-  const url = await serve(t, carry(async (request, response) => {
-    if (request.url === "/") return (next = () => response.end(seen())), queued.resolve();
-    await queued.promise;
-    next!();
-    response.end();
-  }));
-  const [got] = await Promise.all([fetch(url, { headers: { [HEADER]: tokenOf("own") } }).then((response) => response.text()), callers.proxy!(`${url}/first`)]);
-  assert.equal(got, "own");
-});
-
-for (const begun of [true, false]) {
-  const todo = !begun && "it looks like a pool's callback";
-  test(`a request's dialogue with its own worker may answer another's ${begun ? "event stream" : "long poll"}`, { todo }, async (t) => {
-    const [layer, watching] = [middleware({ isEntryPoint: () => true }), signal()];
-    let watcher: ServerResponse;
-    const url = await serve(t, (request, response) => layer(request, response, () => {
-      if (request.url === "/watch") {
-        if (begun) response.setHeader("content-type", "text/event-stream").flushHeaders();
-        return (watcher = response), watching.resolve();
-      }
-      const [{ ask, answers, event }, outcomes] = [channels["worker thread"]!(t, 0), [] as unknown[]];
-      answers.on(event, async () => {
-        outcomes.push(await outcomeOfWrite());
-        if (outcomes.length === 2) watcher.end("news");
-        if (outcomes.length < 3) ask();
-        else response.end(outcomes.join(" "));
-      });
-      ask();
-    }));
-    const watched = fetch(`${url}/watch`).then((response) => response.text()).catch(() => "failed");
-    await watching.promise;
-    assert.deepEqual([await (await fetch(url)).text(), await watched], ["ok ok ok", "news"]);
-  });
-}
-
-for (const browser of [false, true]) {
-  const todo = browser && "it looks like news for a subscriber";
-  test(`a pool's callback does not end ${browser ? "a browser's event" : "a service's"} stream with another's past`, { todo }, async (t) => {
-    const [layer, opened, queued] = [middleware({ isEntryPoint: () => true }), signal(), signal()];
-    let stream: ServerResponse;
-    const url = await serve(t, (request, response) => layer(request, response, async () => {
-      if (request.url === "/stream") {
-        await write("own");
-        response.setHeader("content-type", "text/event-stream").flushHeaders();
-        return (stream = response), queued.resolve();
-      }
-      opened.resolve();
-      await queued.promise;
-      const { ask, answers, event } = channels["worker thread"]!(t, 0);
-      answers.once(event, () => {
-        answers.once(event, () => (stream.end(seen()), response.end()));
-        ask();
-      });
-      ask();
-    }));
-    const opener = fetch(url);
-    await opened.promise;
-    const got = await fetch(`${url}/stream`, { headers: browser ? {} : { [HEADER]: "new" } }).then((response) => response.text()).catch(() => "failed");
-    await opener;
-    assert.equal(got, "failed");
-  });
-}
-
 inSession("a trailer of HTTP/2 is taken though undici 6 publishes none", async (t) => {
   const get = await serveHttp2(t, carry((_, response) => answers["in a stream"]!(response)));
   const name = nameOf(Session.current());
@@ -796,28 +564,6 @@ inSession("a trailer of HTTP/2 is taken though undici 6 publishes none", async (
   stream.once("end", () => channel("undici:request:trailers").publish({ request, trailers: [] }));
   assert.deepEqual([await text(stream), seen()], ["ok", "w1"]);
 });
-
-for (const te of ["trailers", "none"]) {
-  test(`a pool's callback loses no write in the begun stream of a new session, with TE: ${te}`, async (t) => {
-    const queued = signal();
-    let stream: ServerResponse;
-    const url = await serve(t, carry(async (request, response) => {
-      if (request.url === "/stream") return (stream = response).write("o"), queued.resolve();
-      await queued.promise;
-      const { ask, answers, event } = channels["worker thread"]!(t, 0);
-      answers.once(event, () => {
-        answers.once(event, () => write("w1").then(() => (stream.end("k"), response.end())));
-        ask();
-      });
-      ask();
-    }));
-    const opener = callers.proxy!(url);
-    const [reply] = await once(forward(`${url}/stream`, { headers: { [HEADER]: "new", te } }).end(), "response");
-    const got = await text(reply).then(() => reply.trailers[HEADER], () => "failed");
-    await opener;
-    assert.equal(got, te === "trailers" ? tokenOf("w1") : "failed");
-  });
-}
 
 test("a proxy on node:http2 does not vouch for a response whose trailer it would miss", async (t) => {
   const get = await serveHttp2(t, carry(async (request, response) => {
@@ -855,20 +601,6 @@ inSession("a trailer that repeats the header does not move the session", async (
   assert.deepEqual([await reply.text(), seen()], ["ok", "w2"]);
 });
 
-test("a pool's callback gives a later caller nothing of its idle opener's past", async (t) => {
-  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-  await once(database, "listening");
-  let pooled: Socket | undefined;
-  t.after(() => (pooled?.destroy(), database.close()));
-  const url = await serve(t, carry(async (_, response) => {
-    if (!pooled) await write("opener");
-    pooled ??= connect((database.address() as AddressInfo).port, "127.0.0.1");
-    pooled.once("data", () => (response.write("o"), response.end("k"))).write("query");
-  }));
-  const ask = () => new Session().run(async () => [await (await call(url)).text(), seen()]);
-  assert.deepEqual([await ask(), await ask()], [["ok", "opener"], ["ok", ""]]);
-});
-
 test("a second answer does not change the length of one that waits for a logout", { todo: "`finished` stays false" }, async (t) => {
   const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
   const url = await serve(t, (request, response) =>
@@ -891,24 +623,4 @@ inSession("a response that is ended twice beside a login has its token", async (
     response.end();
   })));
   assert.deepEqual([await (await call(url)).text(), seen()], ["hi", "w1"]);
-});
-
-test("a job's own callback gives its past to a later long poll", { todo: "it looks like a pool's idle opener" }, async (t) => {
-  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-  await once(database, "listening");
-  let own: Socket | undefined;
-  let answerPoll = () => {};
-  t.after(() => (own?.destroy(), database.close()));
-  const url = await serve(t, carry(async (_, response) => {
-    answerPoll = () => void response.end("done");
-    if (own) return void own.write("the query's result");
-    await write("job");
-    own = connect((database.address() as AddressInfo).port, "127.0.0.1");
-    own.write("handshake");
-    await once(own, "data");
-    own.once("data", () => answerPoll());
-    response.end("accepted");
-  }));
-  const ask = () => new Session().run(async () => [await (await call(url)).text(), seen()]);
-  assert.deepEqual([await ask(), await ask()], [["accepted", "job"], ["done", "job"]]);
 });

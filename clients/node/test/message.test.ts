@@ -7,7 +7,7 @@ import { inSession } from "./serve.js";
 const stampOf = (headers: Record<string, string>) => String(headers[MESSAGE_HEADER]).split("-").map(Number) as [number, number];
 
 inSession("two messages of one millisecond are two writes, in order", async () => {
-  const [cache, sent] = [new FakeClient(), Date.now() + 60_000];
+  const [cache, sent] = [new FakeClient({ ambient: true }), Date.now() + 60_000];
   const [first, second] = [messageHeaders(), messageHeaders()];
   assert.ok(stampOf(first)[0] < stampOf(second)[0] && stampOf(first)[1] < stampOf(second)[1]);
   await cache.set("seat", "held", { id: new MessageId(first, sent, 0) });
@@ -17,7 +17,7 @@ inSession("two messages of one millisecond are two writes, in order", async () =
 });
 
 inSession("the fake dates a message by its sending, and not its delivery", async () => {
-  const [cache, sender] = [new FakeClient(), new Session()];
+  const [cache, sender] = [new FakeClient({ ambient: true }), new Session()];
   await cache.set("seat", "free");
   const [held, paid] = [0, 1].map(() => new MessageId(messageHeaders(sender), Date.now() - 1, 0));
   await cache.set("seat", "held", { id: held! });
@@ -26,7 +26,7 @@ inSession("the fake dates a message by its sending, and not its delivery", async
 });
 
 inSession("in the fake, a late message loses to later writes and steps", async () => {
-  const [cache, sender] = [new FakeClient(), new Session()];
+  const [cache, sender] = [new FakeClient({ ambient: true }), new Session()];
   const [headers, sent] = [messageHeaders(sender), Date.now()];
   await sender.run(() => cache.set("hold", "cancelled"));
   for (const [key, value, step] of [["hold", "held", 0], ["steps", "1", 1], ["steps", "0", 0]] as const) await cache.set(key, value, { id: new MessageId(headers, sent, step) });
@@ -36,7 +36,7 @@ inSession("in the fake, a late message loses to later writes and steps", async (
 });
 
 async function connect(t: TestContext): Promise<Client> {
-  const cache = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east });
+  const cache = await Client.connect({ ambient: true, addrs: JSON.parse(process.env.WAYPOINT_TEST!).east });
   t.after(() => cache.close());
   return cache;
 }

@@ -25,9 +25,8 @@ function trace({ start, waitedMs, attempts, error }: Call): void {
 async function callForever(cache: Client, { key, token, setBytes, pauseMs }: Load): Promise<void> {
   const value = Buffer.alloc(setBytes, "v");
   for (;;) {
-    await Session.import(token || "new")
-      .run<Promise<unknown>>(() => (setBytes > 0 ? cache.set(key, value) : cache.get(key)))
-      .catch(() => {}); // the trace reports it
+    const handle = cache.using(Session.import(token || "new"));
+    await (setBytes > 0 ? handle.set(key, value) : handle.get(key)).catch(() => {}); // the trace reports it
     await sleep(pauseMs);
   }
 }

@@ -6,7 +6,7 @@ import { relayTo } from "./relay.js";
 import { inSession } from "./serve.js";
 
 const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tests with npm test")) as { east: string[]; west: string };
-const east = await Client.connect({ addrs: setup.east.slice(1) });
+const east = await Client.connect({ ambient: true, addrs: setup.east.slice(1) });
 after(() => east.close());
 
 /** Connects to the west through a relay. The next WP.GETs get the `script`'s answers, and one without a reply hangs up. */
@@ -16,7 +16,7 @@ async function relayed(t: TestContext, trace?: (call: Call) => void) {
     sent.push(name);
     return name === "WP.GET" ? script.shift() : undefined;
   });
-  const west = await Client.connect({ addrs: [addr], trace });
+  const west = await Client.connect({ ambient: true, addrs: [addr], trace });
   t.after(() => west.close());
   return { west, script, sent };
 }

@@ -32,7 +32,7 @@ test("warming has deletes kept, and lets no two rows of a key race", async () =>
 });
 
 test("warming checks its age, and a grouped row's own value", async () => {
-  const cache = new FakeClient();
+  const cache = new FakeClient({ ambient: true });
   await new Session().run(async () => {
     await assert.rejects(cache.warm([], { ageMs: "5" as unknown as number }), { code: "INVALID" });
     await assert.rejects(cache.warm([{ key: "fare", value: ["399"] as unknown as string, group: "g" }], { ageMs: 1 }), { code: "INVALID" });

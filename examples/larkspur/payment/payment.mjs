@@ -4,11 +4,14 @@
 import { createServer } from "node:http";
 import { Client, middleware } from "../../../clients/node/dist/src/index.js"; // @waypoint-cache/client
 
-const cache = await Client.connect({ addrs: process.argv.slice(2) });
-const carryToken = middleware();
+const client = await Client.connect({ addrs: process.argv.slice(2) });
+const carryToken = middleware({ cache: client });
 
-/** @param {string} booking */
-async function charge(booking) {
+/**
+ * @param {import("../../../clients/node/dist/src/index.js").Handle} cache
+ * @param {string} booking
+ */
+async function charge(cache, booking) {
   const fare = await cache.get(`fare:${booking}`);
   if (!fare) throw new Error(`booking ${booking} has no fare`);
   await cache.set(`charge:${booking}`, fare, { ttlMs: 3_600_000 });
@@ -20,7 +23,7 @@ const server = createServer((request, response) =>
     const booking = /^\/charge\/([\w-]+)$/.exec(request.url ?? "")?.[1];
     response.setHeader("content-type", "text/plain");
     if (request.method !== "POST" || !booking) return void response.writeHead(404).end();
-    charge(booking).then(
+    charge(request.cache, booking).then(
       (amount) => response.end(amount),
       (error) => response.writeHead(500).end(String(error)),
     );
