@@ -4,11 +4,12 @@ import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
 import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
-import { lastSent, type MessageId } from "./message.js";
+import { MESSAGE_HEADER, type MessageId } from "./message.js";
+import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import { enableAmbient, notAmbient } from "./scope.js";
 import type { Argument } from "./server.js";
-import { Session } from "./session.js";
+import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
 import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
@@ -60,7 +61,7 @@ const STORES = new Set(["WP.SET", "WP.FILL"]);
 export type Handle = Omit<Client, "close">;
 
 /** What a client and its handles have in common. */
-interface Shared {
+interface Shared extends Home {
   merger: Merger;
   fallbacks: Fallbacks;
 }
@@ -76,9 +77,12 @@ export class Client {
     private readonly options: Pick<Options, "trace" | "severalClusters" | "ambient">,
     handle?: { shared: Shared; session: Session },
   ) {
-    this.#shared = handle?.shared ?? { merger: new Merger(region, options.severalClusters === true), fallbacks: new Fallbacks() };
+    const severalClusters = options.severalClusters === true;
+    this.#shared = handle?.shared ?? { region, severalClusters, merger: new Merger(region, severalClusters, options.trace), fallbacks: new Fallbacks() };
     this.#merger = this.#shared.merger;
     this.#session = handle?.session;
+    if (handle) this.#noteUse(handle.session);
+    else openHomes.add(this.#shared);
     if (options.ambient) enableAmbient();
   }
 
@@ -104,6 +108,10 @@ export class Client {
     return new Client(this.region, this.options, { shared: this.#shared, session });
   }
 
+  #noteUse(session: Session): void {
+    if (session.homes[0] !== this.#shared) session.homes = [...new Set([this.#shared, ...session.homes])];
+  }
+
   /** The session that calls use: a handle's own, or with the option `ambient` the current one. */
   get session(): Session {
     if (!this.#session && !this.options.ambient) throw notAmbient();
@@ -118,6 +126,7 @@ export class Client {
   readonly fetch: typeof fetch = async (input, init) => fetchIn(this.#using(this.session), input, init);
 
   close(): void {
+    openHomes.delete(this.#shared);
     this.region.close();
   }
 
@@ -219,6 +228,26 @@ export class Client {
     return new Warmer({ region: this.region, token, expiry: expiry(options), merge }, options).run(rows);
   }
 
+  /**
+   * Adds to the session every write that any region has acknowledged. It is for a task that came without a token, such as
+   * a webhook's. It takes a round trip to the furthest region, and fails while one is cut off.
+   */
+  async sync(): Promise<void> {
+    const { session } = this;
+    await this.#merger.sync(session, session.marks(), "ALL");
+  }
+
+  /**
+   * The headers for one outgoing message: the session's token, and a server's stamp, which a `MessageId` needs. If the
+   * worker writes to other clusters with that ID, pass a client of each.
+   */
+  async messageHeaders(...otherClusters: Handle[]): Promise<Record<string, string>> {
+    if (otherClusters.length >= MAX_CLUSTERS) throw new WaypointError("INVALID", `a message takes the stamps of up to ${MAX_CLUSTERS} clusters`);
+    const { session } = this;
+    const stamps = await Promise.all([this, ...otherClusters].map((client) => (client as Client).#using(session).#call("WP.STAMP", [])));
+    return { [HEADER]: session.export(), [MESSAGE_HEADER]: stamps.join(".") };
+  }
+
   /** Shortens a token that is about to leave for another service. Calls and `fetch` do this themselves. In an outage it stays long, which is still right. */
   async compact(session: Session): Promise<void> {
     await this.#merger.downTo(FEW_TOKENS, session, this.#merger.patienceOfAHop(session)).catch((error: unknown) => {
@@ -263,6 +292,7 @@ export class Client {
   async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick = false }: CallOptions = {}): Promise<Value[]> {
     const { session } = this;
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
+    this.#noteUse(session);
     const patience = this.#merger.patience(quick);
     const sent = await this.#merger.beforeCall(session, patience);
     const asSent = this.#merger.join(sent);
@@ -270,7 +300,7 @@ export class Client {
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
-    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed, after: lastSent(session) });
+    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed });
     const reply = await running.catch(failIn(session));
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));

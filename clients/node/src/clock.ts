@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 /** The longest round trip that tells the time well enough, and the largest jump of the wall clock that is ignored. */
 const MAX_DOUBT_MS = 50;
 /** How long after its time servers take an ID. */
-const ID_LIFE_MS = 60_000;
+export const ID_LIFE_MS = 60_000;
 /** The most that an ID is dated ahead. Servers allow 250 ms. */
 const MAX_LEAD_MS = 100;
 
@@ -17,21 +17,6 @@ export function timeIn(reply: unknown): number {
 
 /** A timer's delay until a monotonic time. Node.js warns of one that is negative or too long. */
 export const delayUntil = (time: number) => Math.min(Math.max(Math.ceil(time - performance.now()), 1), 2 ** 30);
-
-/** A clock that was read this long before another no longer dates messages. */
-const STAMP_LIFE_MS = 60_000;
-/** Nor does one this far behind the wall clock, since that would come out of their IDs' life. */
-const MAX_STAMP_LAG_MS = 10_000;
-
-let latest: Clock | undefined;
-/** The clocks of open clients, and when each was read. */
-const followed = new Map<Clock, number>();
-
-/** Cluster time by the slowest clock, so that no later write in any cluster is dated before it, or else the wall clock's. */
-export function clusterNow(): number {
-  const times = [...followed.keys()].filter((clock) => !clock.jumped && clock.now > Date.now() - MAX_STAMP_LAG_MS).map((clock) => clock.now);
-  return times.length > 0 ? Math.min(...times) : (latest?.now ?? Date.now());
-}
 
 /** Follows cluster time, in milliseconds, on the monotonic clock. The wall clock only tells it when to ask again. */
 export class Clock {
@@ -64,14 +49,6 @@ export class Clock {
    */
   follow(server: number, sent: number): void {
     this.#offset = Math.min(Math.max(this.#offset, server - performance.now()), server - sent);
-    latest = this;
-    followed.set(this, performance.now());
-    for (const [clock, read] of followed) if (read < performance.now() - STAMP_LIFE_MS) clock.stop();
-  }
-
-  /** Comes as its client is closed. */
-  stop(): void {
-    followed.delete(this);
   }
 }
 

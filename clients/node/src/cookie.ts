@@ -5,11 +5,14 @@ import { randomInt } from "node:crypto";
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
-import { isWhole } from "./token.js";
+import { isMark, isRegionMark, isWhole } from "./token.js";
 
 const PREFIX = "wp.";
+/** Names a stream's mark. That has no time limit, since the stream may run for hours. */
+const STREAM_PREFIX = "wp-stream.";
 const CROSS_SITE = "; SameSite=None; Secure";
 const NAME = /^\s*wp\.([\w-]+)=/;
+const STREAM_NAME = /^\s*wp-stream\.([\w-]+)=/;
 /** Far longer than replication takes, and the longest that cookies which cannot be served hold a user up. */
 const SECONDS = 60;
 /** Keeps a response's header within the 4 KB that proxies allow. */
@@ -22,18 +25,31 @@ export const MAX_HEADER_CHARS = 1024;
  */
 const [FULL_JAR, SAFE_TOKENS] = [140, 30];
 
+export function checkDomain(domain: string | undefined): void {
+  if (domain !== undefined && (typeof domain !== "string" || !/^\.?[A-Za-z\d-]+(\.[A-Za-z\d-]+)*$/.test(domain))) {
+    throw new WaypointError("INVALID", `cookieDomain is ${JSON.stringify(domain)}; it must be a domain such as "example.com"`);
+  }
+}
+
+/** Servers skip the region of a mark that ends in "-c" once it has been silent for 60 s, so an outage locks no user out. */
+const forCookie = (mark: string) => (isRegionMark(mark) && !mark.endsWith("-c") ? `${mark}-c` : mark);
+
 /** The caller of a request that came without a token. A damaged cookie counts for nothing. */
 export class Browser {
   readonly #brought: string[];
+  readonly #streams: string[];
+  readonly #domain: string;
 
   /** Merges the tokens in a request's cookies. It throws BADTOKEN if some may be missing. */
-  constructor(private readonly session: Session, private readonly request: IncomingMessage) {
+  constructor(private readonly session: Session, private readonly request: IncomingMessage, domain?: string) {
+    this.#domain = domain ? `; Domain=${domain}` : "";
     const cookies = (request.headers.cookie ?? "").split(";");
     this.#brought = cookies.flatMap((cookie) => NAME.exec(cookie)?.[1] ?? []).filter(isWhole);
     if (cookies.length >= FULL_JAR && this.#brought.length >= SAFE_TOKENS) {
       throw new WaypointError("BADTOKEN", "too many requests overlapped, so the browser may have dropped cookies with their tokens; try again in a minute");
     }
-    for (const token of this.#brought) session.merge(token);
+    this.#streams = cookies.flatMap((cookie) => STREAM_NAME.exec(cookie)?.[1] ?? []).filter(isRegionMark);
+    for (const token of [...this.#brought, ...this.#streams]) session.merge(token);
     session.inCookies = true;
   }
 
@@ -42,28 +58,43 @@ export class Browser {
    * File servers say "public, max-age=0" by themselves, whatever the request did. A header for CDNs alone, such as
    * CDN-Cache-Control, may overrule that.
    */
-  isShared(response: OutgoingHttpHeaders): boolean {
+  #isShared(response: OutgoingHttpHeaders): boolean {
     const control = String(response["cache-control"]);
     if (!["GET", "HEAD"].includes(this.request.method ?? "") || !/public|s-maxage/i.test(control)) return false;
     const forCdns = Object.keys(response).filter((name) => /(-cache|surrogate|edge)-control$/.test(name)).map((name) => String(response[name]));
     return isKept(control, !/max-?age="?0+\b/i.test(control)) || forCdns.some((own) => isKept(own, /max-age="?0*[1-9]/i.test(own)));
   }
 
-  /** The values of Set-Cookie that give it the session's tokens in place of those that it brought, or take a broken session's away. */
-  cookies(response: OutgoingHttpHeaders): string[] {
-    if (!this.session.broken && this.isShared(response)) return [];
-    const current = this.session.broken ? [] : this.session.tokens();
-    const replaced = without(this.#brought, current);
-    const given = replaced.length > 0 ? current : without(current, this.#brought);
+  /**
+   * The values of Set-Cookie that give it the session's tokens in place of those that it brought, or take a broken
+   * session's away. Nothing else removes a mark, which an overlapping response may have set again for later writes.
+   *
+   * @param streamMarks The marks in the header, if the response is a stream.
+   */
+  cookies(response: OutgoingHttpHeaders, streamMarks?: readonly string[]): string[] {
+    const { broken } = this.session;
+    if (!broken && this.#isShared(response)) return [];
+    const current = broken ? [] : this.session.tokens();
+    const marks = broken ? [] : without([...new Set([...(streamMarks ?? this.session.marks().keys())].map(forCookie))], this.#streams);
+    const lasting = streamMarks ? marks.filter(isRegionMark) : [];
+    const replaced = without(this.#brought, current).filter((token) => broken || !isMark(token));
+    const given = [...(replaced.length > 0 ? current : without(current, this.#brought)), ...without(marks, lasting)];
     // Overlapping responses pick different ones, and so remove more between them.
     while (replaced.length > MAX_REMOVALS) replaced.splice(randomInt(replaced.length), 1);
     // Only a Secure cookie can come back with a POST from another site, such as a bank's. Browsers send Sec-Fetch-Site
     // just to HTTPS and localhost, and one that refuses Secure there keeps the Lax cookie.
     const site = this.request.headers["sec-fetch-site"];
     const kinds = site ? ["; SameSite=Lax", CROSS_SITE] : ["; SameSite=Lax"];
+    const set = [
+      ...given.map((token) => `${PREFIX}${token}=1; Path=/; Max-Age=${SECONDS}; HttpOnly; Priority=Low`),
+      ...lasting.map((mark) => `${STREAM_PREFIX}${mark}=1; Path=/; HttpOnly`),
+    ];
+    const removal = `=; Path=/; Max-Age=0${site === "cross-site" ? CROSS_SITE : ""}`;
     return [
-      ...given.flatMap((token) => kinds.map((kind) => `${PREFIX}${token}=1; Path=/; Max-Age=${SECONDS}; HttpOnly; Priority=Low${kind}`)),
-      ...replaced.map((token) => `${PREFIX}${token}=; Path=/; Max-Age=0${site === "cross-site" ? CROSS_SITE : ""}`),
+      ...set.flatMap((cookie) => kinds.map((kind) => cookie + kind + this.#domain)),
+      ...replaced.map((token) => PREFIX + token + removal + this.#domain),
+      // A stream's cookie may be from before the site had a domain.
+      ...(broken ? this.#streams.slice(0, MAX_REMOVALS) : []).flatMap((mark) => [...new Set(["", this.#domain])].map((domain) => STREAM_PREFIX + mark + removal + domain)),
     ];
   }
 }

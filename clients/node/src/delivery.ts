@@ -26,8 +26,6 @@ export interface Write {
   ttlMs?: number;
   /** The command that does what this one would have, once its TTL has run out. */
   lapsed?: [name: string, args: Argument[]];
-  /** A cluster time that its ID must follow, and the monotonic time at which that ceases to matter. */
-  after?: { time: number; until: number } | undefined;
 }
 
 export interface Request {

@@ -1,11 +1,12 @@
 import { randomBytes } from "node:crypto";
 import { Client } from "./client.js";
+import { ID_LIFE_MS } from "./clock.js";
 import { WaypointError } from "./errors.js";
 import { STANDBY_LAG_MS } from "./load.js";
-import { nextStamp } from "./message.js";
+import { MAX_CLUSTERS, openHomes } from "./outlet.js";
 import type { Backend, Options } from "./region.js";
 import type { Argument } from "./server.js";
-import { NEW, seal, unseal } from "./token.js";
+import { clusterOf, EVERYWHERE, isMark, NEW, seal, unseal } from "./token.js";
 
 /**
  * A cache for unit tests, which needs no cluster. It is as stale as Waypoint is allowed to be: a session sees
@@ -17,8 +18,10 @@ export class FakeClient extends Client {
 
   constructor({ ambient }: Pick<Options, "ambient"> = {}) {
     const model = new Model();
-    super(model, { ambient });
+    super(model, { ambient, severalClusters: true });
     this.#model = model;
+    // Tests close no fakes. A stream whose session has used none gets the marks of the latest.
+    for (const home of [...openHomes].filter(({ region }) => region instanceof Model).slice(0, -MAX_CLUSTERS)) openHomes.delete(home);
   }
 
   /** Shows the writes so far to every session, as replication does in time. */
@@ -29,7 +32,6 @@ export class FakeClient extends Client {
   /** Lets time pass for TTLs. Nothing expires otherwise. */
   advance(ms: number): void {
     this.#model.elapsed += ms;
-    this.#model.advances.push({ dated: nextStamp(), ms });
   }
 }
 
@@ -41,11 +43,11 @@ interface Write {
   revision: bigint;
   /** When it was made, or 0 for a fill. */
   madeAt: number;
-  /** In microseconds, by the clock of messages' stamps. */
+  /** Its version, or that of its message's stamp. */
   dated: number;
   /** By the time that `advance` moves. */
   at: number;
-  /** The time and token of the message whose ID it has. */
+  /** The stamp of the message whose ID it has. */
   message?: string;
   step?: number;
   /** The places of writes that came before a message's, and were made after it. */
@@ -62,7 +64,11 @@ class Model implements Backend {
   /** So many of the first writes are visible to all. */
   settled = 0;
   elapsed = 0;
-  readonly advances: { dated: number; ms: number }[] = [];
+  readonly #name = this.#header.subarray(FAKE.length).toString("hex");
+  readonly mark = `${EVERYWHERE}-${this.#name}`;
+  /** All that its mark stands for. A cluster's stands for more, but only this is promised. */
+  #pinned = 0n;
+  readonly #stamps = new Map<string, Pick<Write, "dated" | "at">>();
   /** The replies to writes with a message's ID. */
   readonly #delivered = new Map<string, string>();
 
@@ -74,6 +80,7 @@ class Model implements Backend {
 
   /** Other fakes' parts of the token come back. */
   async run(name: string, args: Argument[]): Promise<unknown> {
+    if (name === "WP.PIN") return this.#pin(String(args[0]), String(args[1]));
     const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !begins(body, this.#header));
     const withOthers = (token: unknown) => [token, ...others.map(seal)].join(".");
     const reply = this.#answerOnce(name, args);
@@ -82,40 +89,56 @@ class Model implements Backend {
 
   #answerOnce(name: string, args: Argument[]): unknown {
     const tokenAt = ["WP.ATOMIC", "WP.DEL", "WP.SET"].indexOf(name);
-    if (tokenAt < 0 || args.at(-2) !== "ID" || !/^\d+\+\d+[:@]/.test(String(args.at(-1)))) return this.#answer(name, args);
+    if (tokenAt < 0 || args.at(-2) !== "ID" || !/^[\w.-]+\+\d+$/.test(String(args.at(-1)))) return this.#answer(name, args);
     // A redelivered message's write only adds the first one to its session.
     const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
-    const [words, message] = [args.slice(0, -2), String(args.at(-1)).replace(/\+\d+/, "")];
+    const [stamps, stepText] = String(args.at(-1)).split("+");
+    const [words, message] = [args.slice(0, -2), stamps!.split(".").find((stamp) => this.#stamps.has(stamp))];
+    if (!message) throw new WaypointError("BADID", "the message has no stamp from this cluster");
+    const { dated, at } = this.#stamps.get(message)!;
+    if (this.elapsed - at > ID_LIFE_MS) throw new WaypointError("BADID", "the ID is too old");
     const keys = name === "WP.ATOMIC" ? [...changes(words.slice(1))].map(([, key]) => String(key)) : [String(words[0])];
-    const [step, known] = [Number(/\+(\d+)/.exec(String(args.at(-1)))![1]), this.#pastOf(args[tokenAt])];
+    const [step, known] = [Number(stepText), this.#pastOf(args[tokenAt])];
     const later = (key: string) => this.#laterThan(message, step, key);
     if (keys.flatMap(later).some((place) => has(known, place) && this.writes[place]!.message !== message)) {
       throw new WaypointError("STALE", "a key has a write from after the message was sent");
     }
     if (!this.#delivered.has(write)) {
-      const [first, age] = [this.writes.length, this.#age(message)];
+      const [first, age] = [this.writes.length, this.elapsed - at];
       if (name === "WP.SET" && Number(option(words.slice(3), "PX") ?? Infinity) <= age) {
         throw new WaypointError("BADID", "the ID is so old that the write has already expired");
       }
       this.#delivered.set(write, String(this.#answer(name, words)));
       const made = this.writes.slice(first);
-      for (const each of made) Object.assign(each, { message, step, dated: dateOf(message), expires: each.expires - age });
+      for (const each of made) Object.assign(each, { message, step, dated, expires: each.expires - age });
       for (const each of made) each.losesTo = later(each.key);
     }
     return this.#tokenOf(known | this.#pastOf(this.#delivered.get(write)));
   }
 
-  /** Only a stamp tells surely which advances followed the sending. */
-  #age(message: string): number {
-    const stamp = Number(/^\d+:(\d+)/.exec(message)?.[1] ?? Infinity);
-    return this.advances.reduce((age, { dated, ms }) => (dated > stamp ? age + ms : age), 0);
+  #pin(text: string, header: string): string {
+    const named = header.split(".").filter(isMark).map(clusterOf);
+    const news = bodiesOf(text).filter((body) => !header.includes(seal(body)));
+    if (news.some((body) => !named.includes(clusterOf(`${EVERYWHERE}-${body.subarray(FAKE.length).toString("hex")}`)))) {
+      throw new WaypointError("ERR", "the stream's header cannot stand for this session: it has no mark of one of its clusters");
+    }
+    this.#pinned |= this.#pastOf(this.#sync(text, false));
+    return this.mark;
+  }
+
+  /** Other fakes' marks come back. So does that of every region, as one that stands for the writes so far. */
+  #sync(text: string, all: boolean): string {
+    const marks = text.split(".").filter(isMark).map((mark) => (mark === EVERYWHERE ? UNTIL + nextVersion() : mark));
+    const others = marks.filter((mark) => !mark.startsWith(this.mark));
+    const until = all ? Infinity : Math.max(...marks.map((mark) => (mark.startsWith(UNTIL) ? parseInt(mark.slice(UNTIL.length)) : 0)));
+    const past = this.writes.reduce((past, w, place) => (w.dated < until ? past | (1n << BigInt(place)) : past), this.#pastOf(text));
+    return [this.#tokenOf(others.length < marks.length ? past | this.#pinned : past), ...others].join(".");
   }
 
   /** The places of the writes of a key that a message's loses to. */
   #laterThan(message: string, step: number, key: string): number[] {
-    const senders = this.#pastOf(message.split("@")[1]);
-    const isLater = (w: Write) => (w.madeAt > 0 && w.dated > dateOf(message)) || (w.message === message && w.step! > step);
-    return this.writes.flatMap((w, place) => (w.key === key && !has(senders, place) && isLater(w) ? [place] : []));
+    const isLater = (w: Write) => (w.madeAt > 0 && w.dated > this.#stamps.get(message)!.dated) || (w.message === message && w.step! > step);
+    return this.writes.flatMap((w, place) => (w.key === key && isLater(w) ? [place] : []));
   }
 
   #answer(name: string, args: Argument[]): unknown {
@@ -146,6 +169,13 @@ class Model implements Backend {
         const ticket = String(args[3]).replace(/^!/, "");
         if (args[4] === "ABSENT") return this.#fillAbsent(key, args[2], Number(ticket));
         return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], ticket, String(option(args.slice(4), "PREFIX") ?? ""));
+      }
+      case "WP.SYNC":
+        return this.#sync(key, args[1] === "ALL");
+      case "WP.STAMP": {
+        const dated = nextVersion();
+        this.#stamps.set(`m${this.#name}-${dated}`, { dated, at: this.elapsed });
+        return [this.#tokenOf(this.#pastOf(args[0])), `m${this.#name}-${dated}`];
       }
       case "WP.MERGE":
         return this.#tokenOf(this.#pastOf(args[0]));
@@ -191,7 +221,7 @@ class Model implements Backend {
       expires: this.elapsed + Number(option(options, "PX") ?? Infinity),
       revision: BigInt(String(option(options, "REV") ?? -1)),
       madeAt: this.now,
-      dated: nextStamp(),
+      dated: nextVersion(),
       at: this.elapsed,
     };
   }
@@ -255,11 +285,12 @@ class Model implements Backend {
   }
 }
 
-/** As in a cluster, a message's stamp dates it, to within a second of the queue's timestamp. */
-function dateOf(message: string): number {
-  const [, sent, stamp = sent] = /^(\d+)(?::(\d+))?/.exec(message)!;
-  return Math.min(Math.max(Number(stamp), Number(sent) - 1e6), Number(sent) + 1e6);
-}
+let version = 0;
+/** Orders the writes and stamps of all fakes. */
+const nextVersion = () => ++version;
+
+/** Begins a mark that stands for every write below a version. */
+const UNTIL = `${EVERYWHERE}-but-below-`;
 
 /** Takes an atomic write's changes out of its arguments. */
 function* changes(ops: Argument[]): Generator<Argument[]> {
@@ -278,13 +309,13 @@ const LOOK_BACK_MS = 240;
 /** Begins a token in a format that no release will use. The fake's name follows. */
 const FAKE = Buffer.of(0xff, 0, 0, 0);
 /** Where a command has its token, if not at the end. */
-const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.DEL": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
+const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.SYNC": 0, "WP.DEL": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
 
 const begins = (body: Buffer, start: Buffer) => body.subarray(0, start.length).equals(start);
 
 /** The bodies of the joined tokens that have a past. */
 function bodiesOf(tokens: Argument | undefined): Buffer[] {
-  const sealed = String(tokens).split(".").filter((token) => token !== NEW && !token.startsWith("db-"));
+  const sealed = String(tokens).split(".").filter((token) => token !== NEW && !isMark(token) && !token.startsWith("db-"));
   return sealed.map(unseal).map((body) => {
     if (!body || !begins(body, FAKE)) throw new WaypointError("BADTOKEN", "the token is not from a fake");
     return body;

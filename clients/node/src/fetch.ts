@@ -1,7 +1,8 @@
 import type { Handle } from "./client.js";
 import { nameOf, SENDER_HEADER } from "./outgoing.js";
+import { Outlet } from "./outlet.js";
 import { HEADER } from "./session.js";
-import { NEW } from "./token.js";
+import { joined, NEW, withoutCopyMarks } from "./token.js";
 
 // The Fetch standard's rules for redirects.
 const REDIRECTS = [301, 302, 303, 307, 308];
@@ -9,17 +10,17 @@ const MAX_REDIRECTS = 20;
 const BODY_HEADERS = ["content-encoding", "content-language", "content-length", "content-location", "content-type"];
 const ORIGIN_HEADERS = ["authorization", "cookie", "host", "proxy-authorization"];
 
-/** `Handle.fetch`. It merges the token of the response, and of each redirect or retry before it. */
+/** `Handle.fetch`. It merges the token of the response, and of each redirect or retry before it. outgoing.ts follows its body. */
 export async function fetchIn(cache: Handle, input: string | URL | Request, init?: RequestInit): Promise<Response> {
   let request = new Request(input, init);
   const { redirect } = request;
   // Redirects are followed here, since fetch would hide their tokens.
   const options: RequestInit = { ...init, body: undefined, headers: undefined, method: undefined, redirect: "manual" };
   options.signal ??= input instanceof Request ? input.signal : null;
-  const streamed = Symbol.asyncIterator in Object(init?.body);
+  const streamed = init?.body == null ? hasStream(request) : Symbol.asyncIterator in Object(init.body);
   for (let redirects = 0; ; redirects++) {
     const spare = redirect === "follow" && !streamed ? request.clone() : request;
-    const response = await exchange(cache, request, options);
+    const response = await exchange(cache, request, options, streamed);
     const location = response.headers.get("location");
     if (redirect === "manual" || !REDIRECTS.includes(response.status) || (location === null && redirect === "follow")) {
       return redirects === 0 ? response : Object.defineProperty(response, "redirected", { value: true });
@@ -31,12 +32,38 @@ export async function fetchIn(cache: Handle, input: string | URL | Request, init
   }
 }
 
-async function exchange(cache: Handle, request: Request, options: RequestInit): Promise<Response> {
+/** Whether a request's body was given as a stream. The Fetch standard tells that only by refusing it this mode. */
+function hasStream(request: Request): boolean {
+  if (!request.body) return false;
+  const copy = request.clone();
+  try {
+    new Request(copy, { method: "POST", mode: "no-cors", cache: "default" } as RequestInit);
+    return false;
+  } catch {
+    copy.body?.cancel().catch(() => {});
+    return true;
+  }
+}
+
+/** Passes each piece of a body on, and its end, once the request's header stands for all that the session has done. */
+function covered(outlet: Outlet): TransformStream {
+  return new TransformStream({
+    async transform(piece, next) {
+      await outlet.cover();
+      next.enqueue(piece);
+    },
+    flush: () => outlet.cover(),
+  });
+}
+
+async function exchange(cache: Handle, request: Request, options: RequestInit, streamed: boolean): Promise<Response> {
   const { session } = cache;
   await cache.compact(session);
-  request.headers.set(HEADER, session.fork().merge(request.headers.get(HEADER) ?? NEW).export());
+  const outlet = streamed && request.body ? new Outlet(session) : undefined;
+  const given = withoutCopyMarks(request.headers.get(HEADER) ?? NEW);
+  request.headers.set(HEADER, session.fork().merge(given).merge(joined([], outlet?.marks)).export());
   request.headers.set(SENDER_HEADER, nameOf(session));
-  const response = await fetch(request, options);
+  const response = await fetch(request, outlet ? ({ ...options, body: request.body!.pipeThrough(covered(outlet)), duplex: "half" } as RequestInit) : options);
   const token = response.headers.get(HEADER);
   try {
     if (token !== null || response.ok) session.merge(token);

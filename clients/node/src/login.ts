@@ -1,16 +1,10 @@
-// express-session saves a user's data inside `end`, when a stream's header has long left with the token. So data that has
+// express-session saves a user's data inside `end`, when a browser may have acted on a stream's first bytes. So data that has
 // changed by the first write is saved then, and the stream waits for that. Any response waits for a `save`, `destroy` or
 // `regenerate` that its handler has begun.
 import { AsyncResource } from "node:async_hooks";
 import type { IncomingMessage, ServerResponse } from "node:http";
-import { fail, isChunk } from "./ending.js";
+import { around, fail, isChunk, MAX_WAITING_LENGTH } from "./gate.js";
 import { enter, type Scope } from "./scope.js";
-
-/**
- * How much is taken during a save before the writer is told to pause. Compression keeps the listeners for "drain" to
- * itself, so this must be enough to fill its buffer too, and have it call them.
- */
-const MAX_WAITING_LENGTH = 256 << 10;
 
 interface Data {
   save(done: (error?: Error) => void): void;
@@ -30,8 +24,6 @@ export class Login {
   readonly #underWay = new Set<Promise<void>>();
   /** The application's calls, in order, while the response waits for those. */
   #waiting: (() => void)[] | undefined;
-  /** Whether the response's end has waited so. */
-  heldEnd = false;
 
   constructor(private readonly request: IncomingMessage & { session?: unknown }, private readonly response: ServerResponse, private readonly scope: Scope) {
     if ("session" in request) return; // it was loaded outside any session, so it is not kept in the cache
@@ -39,7 +31,7 @@ export class Login {
   }
 
   /** Whether the response's end will do more to the store than to keep its data alive. */
-  get changed(): boolean {
+  get #changed(): boolean {
     try {
       return this.#saved !== undefined && textOf(this.request.session) !== this.#saved;
     } catch {
@@ -113,7 +105,7 @@ export class Login {
       if (begun) return;
       begun = true;
       const data = this.#data;
-      const unsaved = data === this.request.session && isData(data) && this.changed;
+      const unsaved = data === this.request.session && isData(data) && this.#changed;
       if (!unsaved && this.#underWay.size === 0) return;
       fixHeader();
       if (unsaved) enter(this.scope, () => data.save((error) => (failure = error)));
@@ -122,7 +114,6 @@ export class Login {
     const finish = (end: () => unknown) => {
       if (this.#underWay.size > 0 && !this.#waiting && !response.writableEnded) {
         fixHeader();
-        this.heldEnd = true;
         wait();
       }
       return this.#inTurn(end, response);
@@ -144,12 +135,4 @@ export class Login {
     around(response, "flush", (flush) => this.#inTurn(flush)); // compression adds it
     around(response, "end", (end) => ((begun = endWaits = true), this.#inTurn(() => finish(end), response)));
   }
-}
-
-/** Has `instead` decide when the holder's method, if it has one, is called. It may change the arguments. */
-function around(holder: object, name: string, instead: (call: () => unknown, args: unknown[]) => unknown): void {
-  const method: unknown = Reflect.get(holder, name);
-  if (typeof method !== "function") return;
-  if (!Object.hasOwn(holder, name)) Object.defineProperty(holder, name, { configurable: true, writable: true }); // no part of the data
-  Reflect.set(holder, name, (...args: unknown[]) => instead(() => method.apply(holder, args), args));
 }

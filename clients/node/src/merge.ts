@@ -1,10 +1,11 @@
 // Keeps a session's token short after a wide fan-out, by having a server merge its branches. One merge at a time takes
-// them all. A call waits for one that began after it came, and no longer.
+// them all. A call waits for one that began after it came, and no longer. The marks that streams have left are resolved here too.
 import { delayUntil } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { forServer } from "./token.js";
+import { forServer, joined } from "./token.js";
+import { type Call, traced, type Wait } from "./trace.js";
 
 /** How many tokens a session may hold before they are merged. */
 export const FEW_TOKENS = 8;
@@ -21,8 +22,10 @@ export interface Patience {
 
 export class Merger {
   readonly #underWay = new WeakMap<Session, Promise<void>>();
+  /** Parallel calls share a sync, unless a mark has arrived since it left. */
+  readonly #syncs = new WeakMap<Session, { arrival: number; done: Promise<void> }>();
 
-  constructor(private readonly region: Backend, private readonly severalClusters: boolean) {}
+  constructor(private readonly region: Backend, private readonly severalClusters: boolean, private readonly trace?: (call: Call) => void) {}
 
   join(tokens: readonly string[]): string {
     return forServer(tokens, this.severalClusters);
@@ -39,6 +42,35 @@ export class Merger {
 
   /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */
   async beforeCall(session: Session, patience: Patience): Promise<string[]> {
+    const marks = session.marks();
+    if (marks.size > 0) {
+      const done = this.#resolve(session, marks);
+      await (patience.quick ? by(patience.deadline, done) : done);
+      // The trip to another region is no sign that the cache is silent.
+      if (patience.quick) patience.deadline = this.patience(true).deadline;
+    }
+    return this.#few(session, patience);
+  }
+
+  #resolve(session: Session, marks: ReadonlyMap<string, number>): Promise<void> {
+    const [arrival, last] = [Math.max(...marks.values()), this.#syncs.get(session)];
+    if (last && last.arrival >= arrival) return last.done;
+    const done: Promise<void> = this.sync(session, marks).finally(() => this.#syncs.get(session)?.done === done && this.#syncs.delete(session));
+    this.#syncs.set(session, { arrival, done });
+    return done;
+  }
+
+  /** Turns marks into an ordinary past. */
+  async sync(session: Session, marks: ReadonlyMap<string, number>, ...options: string[]): Promise<void> {
+    const patience = this.patience(false);
+    const sent = await this.#few(session, patience);
+    const run = (wait?: Wait) => this.region.run("WP.SYNC", [this.join([joined(sent, marks.keys())]), ...options], undefined, false, wait, patience.deadline);
+    const reply = await (this.trace ? traced(this.trace, "WP.SYNC", run) : run()).catch(failIn(session));
+    session.resolved(marks);
+    session.advance(sent, String(reply));
+  }
+
+  async #few(session: Session, patience: Patience): Promise<string[]> {
     for (;;) {
       await this.downTo(FEW_TOKENS, session, patience).catch((error: unknown) => {
         if (!(error instanceof WaypointError && error.retryable) || session.tokens().length > MAX_JOINED) throw error;

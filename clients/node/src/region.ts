@@ -1,4 +1,3 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { Clock, timeIn } from "./clock.js";
 import { type Answer, Delivery, type Request, type Stats, type Write } from "./delivery.js";
 import { Detours } from "./detours.js";
@@ -7,6 +6,7 @@ import { Rations } from "./ration.js";
 import { Route, Servers } from "./route.js";
 import { type Argument, type Credentials, Server } from "./server.js";
 import { LargeReads } from "./sizes.js";
+import { NEW } from "./token.js";
 import type { Call, Wait } from "./trace.js";
 
 export type { Stats, Write };
@@ -40,6 +40,8 @@ export interface Backend {
   readonly stats: Stats;
   /** Cluster time in milliseconds. */
   readonly now: number;
+  /** The mark of its region, for streams' headers, once that is known and until it is closed. */
+  readonly mark?: string | undefined;
   /** When a call that begins now gives up, if ever. A `quick` call can turn to the database, and so soon does. */
   deadline?(quick: boolean): number;
   /** A command that is part of a call under way is given that call's deadline. */
@@ -48,6 +50,8 @@ export interface Backend {
 }
 
 const REFRESH_MS = 10_000;
+/** Until a client has its region's mark, a stream cannot use the cache. */
+const REFRESH_WITHOUT_MARK_MS = 250;
 const QUICK_MS = 300;
 
 type SlotRange = [first: number, last: number, ...seats: [host: Buffer | null, port: number][]];
@@ -63,6 +67,7 @@ export class Region implements Backend {
   readonly #rations = new Rations();
   readonly #underWay = new Set<Delivery>();
   #refresher: NodeJS.Timeout | undefined;
+  #mark: string | undefined;
   #closed = false;
 
   constructor(options: Options) {
@@ -79,18 +84,26 @@ export class Region implements Backend {
       if (!hasCode(error, "TRYAGAIN", "LOADING")) throw error; // a server that is starting is waited for
     });
     await this.#refresh();
-    // If a refresh fails the old view stands; calls report an outage themselves.
-    this.#refresher = setInterval(() => this.#refresh().catch(() => {}), REFRESH_MS).unref();
+    this.#refreshLater();
+  }
+
+  /** If a refresh fails the old view stands; calls report an outage themselves. */
+  #refreshLater(): void {
+    const refresh = () => this.#refresh().catch(() => {}).then(() => this.#refreshLater());
+    if (!this.#closed) this.#refresher = setTimeout(refresh, this.#mark ? REFRESH_MS : REFRESH_WITHOUT_MARK_MS).unref();
   }
 
   get now(): number {
     return this.#clock.now;
   }
 
+  get mark(): string | undefined {
+    return this.#closed ? undefined : this.#mark;
+  }
+
   close(): void {
     this.#closed = true;
     clearInterval(this.#refresher);
-    this.#clock.stop();
     for (const delivery of this.#underWay) delivery.cancel(closed());
     this.#servers.close();
   }
@@ -98,13 +111,12 @@ export class Region implements Backend {
   /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
   async run(name: string, args: Argument[], write?: Write, quick = false, wait?: Wait, deadline = this.deadline(quick)): Promise<unknown> {
     if (write && this.#clock.jumped) await this.#readTime(deadline).catch(() => {}); // the write reports an outage itself
-    const lead = () => (write?.after ? Math.min(write.after.time - this.#clock.now, Math.min(write.after.until, deadline) - performance.now()) : 0);
-    for (let ms = lead(); ms > 0; ms = lead()) await sleep(ms); // a timer may be early
     const detour = this.#detours.of(name, args);
     const route = new Route(this.#servers, true, detour?.server);
     const { reply, server } = await this.#deliver({ name, args, deadline, write, quick, wait, bulk: this.#large.expects(name, args) }, route);
     if (route.isDetour(server)) this.#detours.note(reply, server, detour);
     this.#large.note(name, args, reply);
+    if (name === "WP.PIN") this.#mark = String(reply);
     return reply;
   }
 
@@ -137,9 +149,9 @@ export class Region implements Backend {
 
   async #refresh(): Promise<void> {
     await this.#readTime();
-    await this.#readMap().catch((error: unknown) => {
-      if (!(error instanceof WaypointError)) throw error; // a server with no map yet still takes any key
-    });
+    const results = await Promise.allSettled([this.#readMap(), this.run("WP.PIN", [NEW], undefined, true, undefined, this.deadline())]);
+    // A server that has no map or mark yet still takes any key.
+    for (const result of results) if (result.status === "rejected" && !(result.reason instanceof WaypointError)) throw result.reason;
   }
 }
 

@@ -1,13 +1,14 @@
 import { WaypointError } from "./errors.js";
 import type { Field } from "./fields.js";
+import type { Home } from "./outlet.js";
 import { currentSession, runIn } from "./scope.js";
-import { BROKEN, NEW, SEPARATOR } from "./token.js";
+import { BROKEN, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR } from "./token.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
 export const HEADER = "waypoint-token";
 
-/** No server or service takes this token. @internal */
-export const DAMAGED = "damaged";
+/** No server or service takes this token. */
+const DAMAGED = "damaged";
 
 /** A message's headers, as an object or as pairs. A value is a string, a Buffer or a list of them. */
 export type MessageHeaders = Readonly<Record<string, unknown>> | Iterable<readonly [string, unknown]>;
@@ -28,6 +29,12 @@ export const copiesOf = (header: string, fields: Field[]): string[] =>
  */
 export class Session {
   readonly #tokens = new Set<string>();
+  /** The marks that are yet to be resolved, each with the number of its last arrival. */
+  readonly #marks = new Map<string, number>();
+  #arrivals = 0;
+  #streams: { marks: string[]; isOpen: () => boolean }[] = [];
+  /** The clients that it has used, the latest first. @internal */
+  homes: readonly Home[] = [];
   /** Whether a call in the task has failed with LOST or BADTOKEN, here or in a service that it called. @internal */
   broken = false;
   /** Whether a browser is to keep its tokens, each of which then takes a cookie. @internal */
@@ -56,12 +63,12 @@ export class Session {
 
   /** The token, as URL-safe text with no time limit. */
   export(): string {
-    return this.tokens().join(".") || NEW;
+    return joined(this.tokens(), this.marks().keys());
   }
 
   /** The token for a response. @internal */
-  exportToCaller(): string {
-    return this.broken ? `${this.export()}.${BROKEN}` : this.export();
+  exportToCaller(marks: Iterable<string> = this.marks().keys()): string {
+    return joined(this.tokens(), marks) + (this.broken ? `.${BROKEN}` : "");
   }
 
   /** An independent copy. */
@@ -76,7 +83,11 @@ export class Session {
     if (!parts.every((part) => /^[\w-]+$/.test(part))) {
       throw new WaypointError("BADTOKEN", "the token is empty or damaged");
     }
-    for (const part of parts) if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
+    if (hasTooManyMarks(parts)) throw new WaypointError("BADTOKEN", `the token has over ${MAX_MARKS} marks`);
+    for (const part of parts) {
+      if (isMark(part)) this.#marks.set(part, ++this.#arrivals);
+      else if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
+    }
     this.broken ||= parts.includes(BROKEN);
     return this;
   }
@@ -101,6 +112,27 @@ export class Session {
   /** @internal */
   tokens(): string[] {
     return [...this.#tokens];
+  }
+
+  /**
+   * Takes note of a stream that is being received with this header. Its sender may use the cache before any of its bytes,
+   * so the header's marks keep arriving until it has ended. @internal
+   */
+  follow(header: string, isOpen: () => boolean): void {
+    const marks = header.split(SEPARATOR).filter(isRegionMark);
+    if (marks.length > 0) this.#streams.push({ marks, isOpen });
+  }
+
+  /** @internal */
+  marks(): ReadonlyMap<string, number> {
+    for (const { marks } of this.#streams) for (const mark of marks) this.#marks.set(mark, ++this.#arrivals);
+    this.#streams = this.#streams.filter(({ isOpen }) => isOpen());
+    return new Map(this.#marks);
+  }
+
+  /** Drops the marks that a WP.SYNC was sent with. One that has come again since may stand for later writes. @internal */
+  resolved(sent: ReadonlyMap<string, number>): void {
+    for (const [mark, arrival] of sent) if (this.#marks.get(mark) === arrival) this.#marks.delete(mark);
   }
 
   /** Replaces the tokens that a command was sent with by that of its reply. @internal */

@@ -22,7 +22,11 @@ export function shapeOf(words: readonly Argument[]): Shape {
     case "WP.ATOMIC":
     case "WP.FILL":
     case "WP.MERGE":
+    case "WP.SYNC":
+    case "WP.PIN":
       return isToken;
+    case "WP.STAMP":
+      return read(2);
     case "WP.GET":
     case "WP.MGET":
     case "WP.ROWS":

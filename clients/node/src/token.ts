@@ -6,14 +6,30 @@ export const BROKEN = "broken";
 /** A proxy joins repeated headers with commas. */
 export const SEPARATOR = /\.|, ?/;
 
-/** The mark of a fallback to the database. */
+/** A mark stands for the writes that a region has acknowledged by the time of a WP.SYNC. This one names every region. */
+export const EVERYWHERE = "open";
+/** Ends the token in the header that a handler sees. */
+export const COPY_MARK = `.${EVERYWHERE}.${NEW}`;
+export const MAX_MARKS = 64;
+
+export const isMark = (part: string): boolean => /^open(-[\w-]{10,45})?$/.test(part);
+/** Servers write "open-but-" for what is left of EVERYWHERE once some clusters have resolved it. */
+export const isRegionMark = (part: string): boolean => isMark(part) && /^open-(?!but-)/.test(part);
+export const hasTooManyMarks = (parts: string[]): boolean => parts.length > MAX_MARKS && new Set(parts.filter(isMark)).size > MAX_MARKS;
+export const clusterOf = (mark: string): string => mark.slice(0, 13);
+export const withoutCopyMarks = (header: string): string => header.replace(/\.open\.new(?=,|$)/g, "");
+
+export const joined = (tokens: readonly string[], marks: Iterable<string> = []): string => [tokens.join(".") || NEW, ...marks].join(".");
+
+/** The sign of a fallback to the database. */
 const BYPASS = /^db-(?!0{16})[\da-f]{16}$/;
 const HEADER_BYTES = 12;
 const SUM_BYTES = 4;
 
 /** Whether each of the joined tokens is undamaged. Only a server can tell whether it is any good. */
 export function isWhole(text: string): boolean {
-  return text.split(SEPARATOR).every((part) => part === NEW || part === BROKEN || BYPASS.test(part) || unseal(part));
+  const parts = text.split(SEPARATOR);
+  return !hasTooManyMarks(parts) && parts.every((part) => part === NEW || part === BROKEN || BYPASS.test(part) || isMark(part) || unseal(part));
 }
 
 /** Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return. */

@@ -47,6 +47,7 @@ class Fake {
     if (words[0] === "CLUSTER") return "*0\r\n";
     if (words[0] === "WP.LOAD") return `*3\r\n${bulk("token")}$-1\r\n${bulk("ticket")}`;
     if (words[0] === "WP.ROWS") return `*2\r\n${bulk("token")}$-1\r\n`;
+    if (words[0] === "WP.PIN") return bulk("open-0123456789");
     if (words[0] === "WP.DEL") return bulk("token");
     if (words[0] !== "WP.SET") return "+OK\r\n";
     const lifeMs = words.includes("PX") ? Number(words.at(-3)) : 60_000;

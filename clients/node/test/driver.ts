@@ -1,6 +1,8 @@
 // This client's driver for the stories in clients/conformance, which describe its requests.
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
+import { createInterface } from "node:readline";
+import { Readable } from "node:stream";
 import { json } from "node:stream/consumers";
 import { Client, type Handle, MessageId, middleware, Session, sessionOf, WaypointError } from "../src/index.js";
 
@@ -15,8 +17,12 @@ interface Step {
   revision?: number;
   headers: Record<string, string>;
   steps: Step[];
-  sentMs: number;
   step: number;
+}
+
+interface Program {
+  cache: string[];
+  steps: Step[];
 }
 
 const show = (...values: (Buffer | null)[]) => values.map((value) => value?.toString() ?? "nil").join(",");
@@ -37,9 +43,9 @@ async function* rows(url: string, keys: string[], group: string) {
   yield* keys.map((key) => ({ key, value, group }));
 }
 
-async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, sentMs, step }: Step): Promise<string | void> {
+async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined };
-  const id = sentMs ? new MessageId(headers, sentMs, step) : undefined;
+  const id = headers && ["set", "del", "atomic"].includes(op) ? new MessageId(headers, step) : undefined;
   switch (op) {
     case "get":
       return show(await cache.get(key));
@@ -69,6 +75,19 @@ async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, rev
       return void (await Promise.all(keys.map((key) => cache.set(key, key + value))));
     case "call":
       return (await cache.fetch(url, { method: "POST", body: value })).text();
+    case "wait":
+      return (await fetch(url)).text();
+    case "sync":
+      return cache.sync();
+    case "publish":
+      return Object.values(await cache.messageHeaders()).join(",");
+    case "listen": {
+      const results: string[] = [];
+      for await (const _ of linesOf((await cache.fetch(url, { method: "POST", body: value })).body!)) results.push(await runAll(cache, steps));
+      return results.join(" ");
+    }
+    case "upload":
+      return (await cache.fetch(url, { method: "POST", body: resultsOf(cache, steps), duplex: "half" } as unknown as RequestInit)).text();
     default:
       throw new Error(`there is no step ${op}`);
   }
@@ -80,20 +99,40 @@ async function runAll(cache: Handle, steps: Step[]): Promise<string> {
   return results.join(" ");
 }
 
+async function* resultsOf(cache: Handle, steps: Step[]): AsyncGenerator<Buffer> {
+  for (const step of steps) yield Buffer.from(`${await runAll(cache, [step])}\n`);
+}
+
+const linesOf = (body: AsyncIterable<Uint8Array>) => createInterface({ input: Readable.from(body, { objectMode: false }) });
+
 const caches = new Map<string, Client>();
+
+async function runProgram({ cache: addrs, steps }: Program, request: IncomingMessage, response: ServerResponse): Promise<string> {
+  const results: string[] = [];
+  try {
+    const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : { addrs }));
+    caches.set(addrs.join(), cache);
+    const handle = cache.using(sessionOf(request));
+    for (const step of steps) {
+      if (step.op === "flush") response.write(`${results.splice(0).join(" ")}\n`);
+      else results.push((await run(handle, step)) ?? "ok");
+    }
+  } catch (error) {
+    results.push(`!${error instanceof WaypointError ? (error.turnedAway ? "TURNEDAWAY" : error.code) : error}`);
+  }
+  return results.join(" ");
+}
+
+async function answer(request: IncomingMessage, response: ServerResponse): Promise<string> {
+  if (request.url !== "/lines") return runProgram((await json(request)) as Program, request, response);
+  const results: string[] = [];
+  for await (const line of linesOf(request)) results.push(await runProgram(JSON.parse(line), request, response));
+  return results.join(" ");
+}
+
 const carry = middleware({ isEntryPoint: (request) => request.url === "/enter" });
+const carryInDomain = middleware({ isEntryPoint: () => true, cookieDomain: "larkspur.test" });
 
 const server = createServer((request, response) =>
-  carry(request, response, async () => {
-    const { cache: addrs, steps } = (await json(request)) as { cache: string[]; steps: Step[] };
-    const results: string[] = [];
-    try {
-      const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : { addrs }));
-      caches.set(addrs.join(), cache);
-      for (const step of steps) results.push((await run(cache.using(sessionOf(request)), step)) ?? "ok");
-    } catch (error) {
-      results.push(`!${error instanceof WaypointError ? (error.turnedAway ? "TURNEDAWAY" : error.code) : error}`);
-    }
-    response.end(results.join(" "));
-  }),
+  (request.url === "/domain" ? carryInDomain : carry)(request, response, () => answer(request, response).then((body) => response.end(body), () => response.destroy())),
 ).listen(0, "127.0.0.1", () => console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`));

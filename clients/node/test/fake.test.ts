@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FakeClient, HEADER, messageHeaders, MessageId, middleware, Session } from "../src/index.js";
+import { FakeClient, MessageId, middleware, Session } from "../src/index.js";
 import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
@@ -71,10 +71,10 @@ inSession("the fake follows revisions, groups and writes made while warming", ()
 
 inSession("the fake makes a redelivered write once", async () => {
   const cache = new FakeClient({ ambient: true });
-  const sent = Date.now() - 1000;
-  const charge = () => cache.atomic([{ key: "status", value: "charging" }], { id: new MessageId({ [HEADER]: "new" }, sent, 0) });
+  const headers = await cache.messageHeaders();
+  const charge = () => cache.atomic([{ key: "status", value: "charging" }], { id: new MessageId(headers, 0) });
   await charge();
-  await cache.set("status", "paid", { id: new MessageId({ [HEADER]: "new" }, sent, 1) });
+  await cache.set("status", "paid", { id: new MessageId(headers, 1) });
   await charge();
   assert.equal(String(await cache.get("status")), "paid");
   await cache.set("status", "refunded");
@@ -150,7 +150,8 @@ test("the fake disputes a revision after a warmed row with none", () => new Sess
 }));
 
 inSession("the fake refuses a message whose worker has read a later write", async () => {
-  const [cache, id] = [new FakeClient({ ambient: true }), new MessageId(messageHeaders(), Date.now(), 0)];
+  const cache = new FakeClient({ ambient: true });
+  const id = new MessageId(await cache.messageHeaders(), 0);
   await cache.set("hold", "cancelled");
   cache.settle();
   await new Session().run(async () => {
@@ -166,7 +167,7 @@ inSession("the fake refuses a message whose worker has read a later write", asyn
 inSession("the fake counts a TTL from the sending", async () => {
   const cache = new FakeClient({ ambient: true });
   cache.advance(10_000);
-  const id = new MessageId(messageHeaders(), Date.now(), 0);
+  const id = new MessageId(await cache.messageHeaders(), 0);
   cache.advance(2000);
   await assert.rejects(cache.set("hold", "held", { id, ttlMs: 2000 }), { code: "BADID" });
   await cache.set("hold", "held", { id, ttlMs: 3000 });

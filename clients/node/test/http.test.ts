@@ -1,26 +1,38 @@
 // Tokens are opaque to this package, so these tests stand in for cache writes with tokens that only hold a name, such as "w1".
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
-import { channel } from "node:diagnostics_channel";
-import { lookup as resolveName } from "node:dns";
 import { once } from "node:events";
 import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
 import { createRequire } from "node:module";
-import { connect, type AddressInfo, type LookupFunction } from "node:net";
+import { connect, type AddressInfo } from "node:net";
 import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
-import { test, type TestContext } from "node:test";
+import { beforeEach, test, type TestContext } from "node:test";
 import { setImmediate as later } from "node:timers/promises";
 import { fetchIn } from "../src/fetch.js";
 import { type Handle, HEADER, middleware, Session } from "../src/index.js";
-import { nameOf, SENDER_HEADER } from "../src/outgoing.js";
+import { openHomes } from "../src/outlet.js";
+import type { Backend } from "../src/region.js";
 import { seal, unseal } from "../src/token.js";
-import { inSession, serve } from "./serve.js";
+import { inSession, serve, signal } from "./serve.js";
 
 const call = ((input, init) => fetchIn({ session: Session.current(), compact: async () => {}, compactAfterCall: async () => {} } as unknown as Handle, input, init)) as typeof fetch;
 const tokenOf = (name: string) => seal(Buffer.from(name.padEnd(12)));
-const seen = () => Session.current().tokens().map((token) => String(unseal(token)).trim()).sort().join(" ");
+const MARK = "open-0123456789";
+/** All that the mark stands for. */
+const pinned: string[] = [];
+beforeEach(() => void pinned.splice(0));
+const pin = (_: string, [token]: string[]) => later().then(() => pinned.push(...token!.split(".")));
+openHomes.add({ region: { mark: MARK, run: pin } as unknown as Backend, severalClusters: false });
+
+/** The writes that a read with the tokens and marks in this text would see. */
+function namesIn(text: string): string {
+  const parts = [...text.split(/[^\w-]/), ...(text.includes(MARK) ? pinned : [])];
+  return [...new Set(parts.flatMap((part) => unseal(part)?.toString().trim() ?? []))].sort().join(" ");
+}
+
+const seen = () => namesIn(Session.current().export());
 
 async function write(name: string): Promise<void> {
   await later();
@@ -101,10 +113,11 @@ inSession("a held header keeps its status, fields and trailers", async (t) => {
       response.end();
     }),
   );
-  const [reply] = (await once(forward(url, { headers: { [HEADER]: "new", te: "trailers" } }).end(), "response")) as [IncomingMessage];
+  const [reply] = (await once(forward(url, { headers: { [HEADER]: "new" } }).end(), "response")) as [IncomingMessage];
   assert.equal(await text(reply), "true 201");
   assert.deepEqual([reply.statusCode, reply.statusMessage, reply.headers["set-cookie"]], [201, "Made", ["a=1", "b=2"]]);
-  assert.deepEqual({ ...reply.trailers }, { sum: "42", [HEADER]: tokenOf("w1") });
+  assert.deepEqual({ ...reply.trailers }, { sum: "42" });
+  assert.equal(namesIn(String(reply.headers[HEADER])), "w1");
 });
 
 inSession("a handler that throws still answers with its writes", async (t) => {
@@ -118,22 +131,6 @@ inSession("a handler that throws still answers with its writes", async (t) => {
   });
   assert.equal((await call(url)).status, 500);
   assert.equal(seen(), "w1");
-});
-
-inSession("parallel sessions on shared connections get their own trailers", async (t) => {
-  const url = await serve(
-    t,
-    carry(async (request, response) => {
-      response.flushHeaders();
-      await write(request.url!.slice(1));
-      response.end();
-    }),
-  );
-  const task = async (name: string) => {
-    for (let i = 0; i < 3; i++) await (await call(`${url}/${name}${i}`)).text();
-    assert.equal(seen(), `${name}0 ${name}1 ${name}2`);
-  };
-  await Promise.all([..."abcdef"].map((name) => new Session().run(() => task(name))));
 });
 
 for (const status of [301, 302, 303, 307, 308]) {
@@ -224,35 +221,9 @@ for (const fields of [["set-cookie", "a=1", "Set-Cookie", "b=2"], [["set-cookie"
 
 const callers: Record<string, typeof fetch> = {
   service: call,
-  proxy: (url) => fetch(url, { headers: { [HEADER]: "new" } }), // which takes no trailers
+  proxy: (url) => fetch(url, { headers: { [HEADER]: "new" } }),
   browser: fetch,
 };
-
-/** Each has the fields of a response, the part of "ok" that goes before a call, and the callers that would miss that. */
-const streams: Record<string, [Record<string, string>, string, string]> = {
-  "a stream": [{}, "o", "proxy browser"],
-  "a body with a length": [{ "content-length": "2" }, "o", "service proxy browser"],
-  "a whole body with a length": [{ "content-length": "2" }, "ok", "service proxy browser"],
-  "an event stream": [{ "content-type": "text/event-stream" }, "o", "proxy"],
-  "a public stream": [{ "cache-control": "public" }, "o", "proxy"],
-};
-
-for (const [what, [fields, start, failing]] of Object.entries(streams)) {
-  inSession(`${what} fails if its caller would miss a late call`, async (t) => {
-    const layer = middleware({ isEntryPoint: () => true });
-    const url = await serve(t, (request, response) => layer(request, response, async () => {
-      response.writeHead(200, fields).write(start);
-      await (request.url === "/true" ? write("w1") : later());
-      response.end("ok".slice(start.length));
-    }));
-    for (const [caller, send] of Object.entries(callers)) {
-      for (const late of [false, true]) {
-        const body = await new Session().run(() => send(`${url}/${late}`).then((response) => response.text()).catch(() => "failed"));
-        assert.equal(body, late && failing.includes(caller) ? "failed" : "ok", `${caller}, late: ${late}`);
-      }
-    }
-  });
-}
 
 inSession("work after an end that other middleware puts off does not fail the response", async (t) => {
   const url = await serve(t, carry(async (_, response) => {
@@ -265,11 +236,6 @@ inSession("work after an end that other middleware puts off does not fail the re
   }));
   assert.equal(await (await callers.proxy!(url)).text(), "ok");
 });
-
-function signal() {
-  let resolve = () => {};
-  return { promise: new Promise<void>((done) => (resolve = done)), resolve };
-}
 
 const forwards: Record<string, (request: IncomingMessage) => Promise<Record<string, string>>> = {
   rawHeaders: async ({ rawHeaders: raw }) => write("w1").then(() => ({ [HEADER]: raw[raw.indexOf(HEADER) + 1]! })),
@@ -288,16 +254,15 @@ for (const [what, headersOf] of Object.entries(forwards)) {
   });
 }
 
-inSession("a trailer comes back through a proxy that drops it", async (t) => {
+inSession("a stream's write comes back through a proxy that drops its headers", async (t) => {
   const upstream = await serve(t, carry((_, response) => answers["in a stream"]!(response)));
   const proxy = carry((request, response) => forward(upstream, { headers: request.headers }, (reply) => reply.pipe(response)).end());
   const url = await serve(t, proxy);
   assert.equal(await (await call(url)).text(), "ok");
   assert.equal(seen(), "w1");
-  await assert.rejects(callers.proxy!(url).then((response) => response.text()));
 });
 
-inSession("a request that leaves in another's context gets its own trailer", async (t) => {
+inSession("a request that leaves in another's context gets its own stream's writes", async (t) => {
   const url = await serve(t, carry((_, response) => answers["in a stream"]!(response)));
   await (await fetch(url)).text(); // which makes the dispatcher
   const pool = Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.1")) as { dispatch(...args: unknown[]): boolean };
@@ -347,21 +312,20 @@ inSession("in HTTP/2 a bad header fails only its own response", async (t) => {
   assert.equal(await text(get("/")), "ok");
 });
 
-inSession("in HTTP/2 a body is whole, and a late call gives a trailer or an error", async (t) => {
+inSession("in HTTP/2 a body is whole, and a late call comes back", async (t) => {
   const listener = carry(async (request, response) => {
     response.setHeader("content-length", 2);
     if (request.url === "/") return response.end("ok");
-    response.write("ok");
+    response.write("o");
     response.addTrailers({ sum: "42" });
     await write("w1");
-    response.end();
+    response.end("k");
   });
   const get = await serveHttp2(t, listener);
   assert.equal(await text(get("/")), "ok");
-  await assert.rejects(text(get("/late")));
-  const stream = get("/late", { te: "trailers" });
-  const [[trailers], body] = await Promise.all([once(stream, "trailers"), text(stream)]);
-  assert.deepEqual([body, trailers.sum, trailers[HEADER]], ["ok", "42", tokenOf("w1")]);
+  const stream = get("/late");
+  const [[headers], [trailers], body] = await Promise.all([once(stream, "response"), once(stream, "trailers"), text(stream)]);
+  assert.deepEqual([body, trailers.sum, namesIn(headers[HEADER])], ["ok", "42", "w1"]);
 });
 
 for (const cached of [false, true]) {
@@ -407,46 +371,8 @@ for (const asList of [false, true]) {
   });
 }
 
-for (const client of ["fetch", "node:http"]) {
-  test(`a browser's response fails if a proxy has dropped the trailer of a call by ${client}`, async (t) => {
-    const upstream = await serve(t, carry(async (request, response) => {
-      response.write("o");
-      if (request.url === "/late") await write("w1");
-      response.end("k");
-    }));
-    // The sender's name would mean nothing to a proxy in another process.
-    const proxy = await serve(t, ({ url, headers }, response) => forward(upstream + url, { headers: { ...headers, [SENDER_HEADER]: "unknown" } }, (reply) => {
-      text(reply).then((body) => response.writeHead(200, reply.headers).end(body), () => response.destroy());
-    }).end());
-    const layer = middleware({ isEntryPoint: () => true });
-    const site = await serve(t, (request, response) => layer(request, response, () => {
-      const url = proxy.replace("127.0.0.1", "localhost") + request.url; // by a name that no other test's server has
-      const body = client === "fetch"
-        ? call(url).then((reply) => reply.text())
-        : once(forward(url, { headers: request.headers }).end(), "response").then(([reply]) => text(reply));
-      body.then((got) => response.end(got), () => response.end("failed"));
-    }));
-    const get = (path: string) => fetch(site + path).then((response) => response.text()).catch(() => "failed");
-    assert.deepEqual([await get("/late"), await get("/sound"), await get("/late")], ["failed", "ok", "failed"]);
-  });
-}
-
-test("a proxy that drops trailers does not stop node:http asking another port for them", async (t) => {
-  const dropper = await serve(t, (request, response) => response.writeHead(200, { [HEADER]: "new", "waypoint-trailer": "1" }).end(String(request.headers.te)));
-  const sound = await serve(t, (request, response) => response.end(String(request.headers.te)));
-  middleware();
-  // Another test's server may get the same port, but not the same name.
-  const lookup: LookupFunction = (_, options, found) => resolveName("127.0.0.1", options, found);
-  const askedOf = async (url: string, session = new Session()) => {
-    const [reply] = await once(forward(url, { hostname: "ports.test", lookup, headers: { [HEADER]: "new", [SENDER_HEADER]: nameOf(session) } }).end(), "response");
-    return text(reply);
-  };
-  assert.deepEqual([await askedOf(dropper), await askedOf(dropper), await askedOf(sound)], ["trailers", "undefined", "trailers"]);
-});
-
 for (const begun of [false, true]) {
-  const todo = begun && "it cannot be told from work after the response";
-  test(`a write that other middleware makes inside the end of a ${begun ? "stream" : "response"} is not missed`, { todo }, async (t) => {
+  test(`a write that other middleware makes inside the end of a ${begun ? "stream" : "response"} is not missed`, async (t) => {
     const url = await serve(t, carry((_, response) => {
       const end = response.end.bind(response);
       response.end = ((body: string) => (response.write(body), write("w1").then(() => end()), response)) as typeof end;
@@ -454,15 +380,14 @@ for (const begun of [false, true]) {
       response.end("ok");
     }));
     const response = await callers.proxy!(url);
-    if (begun) await assert.rejects(response.text());
-    else assert.deepEqual([await response.text(), response.headers.get(HEADER)], ["ok", tokenOf("w1")]);
+    assert.deepEqual([await response.text(), namesIn(response.headers.get(HEADER)!)], ["ok", "w1"]);
   });
 }
 
 /** The copy that the tests of Redis clients have. */
 const expressSession = createRequire(new URL("../../../../test/compat/clients/", import.meta.url))("express-session");
 
-for (const [when, want] of Object.entries({ before: "ok saved", during: "failed", never: "ok" })) {
+for (const when of ["before", "during", "never"]) {
   test(`a stream whose login changes ${when === "never" ? "nowhere" : `${when} it`} does not miss the save`, async (t) => {
     const store = new expressSession.MemoryStore();
     const set = store.set.bind(store);
@@ -479,9 +404,9 @@ for (const [when, want] of Object.entries({ before: "ok saved", during: "failed"
     const got = await fetch(url).then(async (response) => {
       const cookies = String(response.headers.getSetCookie());
       assert.match(cookies, /connect\.sid/);
-      return (await response.text()).replaceAll(" ", "") + (cookies.includes(tokenOf("saved")) ? " saved" : "");
+      return (await response.text()).replaceAll(" ", "") + (namesIn(cookies) === "saved" ? " saved" : "");
     }).catch(() => "failed");
-    assert.equal(got, want);
+    assert.equal(got, "ok saved");
   });
 }
 
@@ -489,7 +414,7 @@ for (const [when, want] of Object.entries({ before: "ok saved", during: "failed"
 const hasty: Record<string, [string, (response: ServerResponse, call: () => void) => unknown]> = {
   "before a whole answer": ["ok", (response, call) => (call(), response.end("ok"))],
   "before a stream": ["ok", (response, call) => (call(), response.write("o"), later().then(() => response.end("k")))],
-  "in a stream": ["failed", (response, call) => (response.write("o"), call(), response.end("k"))],
+  "in a stream": ["ok", (response, call) => (response.write("o"), call(), response.end("k"))],
 };
 
 for (const [when, [want, answer]] of Object.entries(hasty)) {
@@ -502,8 +427,7 @@ for (const [when, [want, answer]] of Object.entries(hasty)) {
         layer(request, response, () => login(request, response, () => answer(response, () => Reflect.get(request, "session")[method]()))),
       );
       const got = await fetch(url).then(async (response) => {
-        const told = String(response.headers.getSetCookie()).includes(tokenOf("stored"));
-        return (await response.text()) + (told ? "" : " without the token");
+        return (await response.text()) + (namesIn(String(response.headers.getSetCookie())) === "stored" ? "" : " without the token");
       }).catch(() => "failed");
       assert.equal(got, want);
     });
@@ -553,53 +477,6 @@ for (const [how, [want, handle]] of Object.entries(logins)) {
     assert.equal(calls.join(" "), want);
   });
 }
-
-inSession("a trailer of HTTP/2 is taken though undici 6 publishes none", async (t) => {
-  const get = await serveHttp2(t, carry((_, response) => answers["in a stream"]!(response)));
-  const name = nameOf(Session.current());
-  const request = { origin: "https://six.test", headers: [HEADER, "new", SENDER_HEADER, name], addHeader() {} };
-  channel("undici:request:create").publish({ request });
-  const stream = get("/", { te: "trailers", [SENDER_HEADER]: name });
-  stream.once("response", (headers) => channel("undici:request:headers").publish({ request, response: { headers } }));
-  stream.once("end", () => channel("undici:request:trailers").publish({ request, trailers: [] }));
-  assert.deepEqual([await text(stream), seen()], ["ok", "w1"]);
-});
-
-test("a proxy on node:http2 does not vouch for a response whose trailer it would miss", async (t) => {
-  const get = await serveHttp2(t, carry(async (request, response) => {
-    response.write("o");
-    if (request.url === "/late") await write("w1");
-    response.end("k");
-  }));
-  const url = await serve(t, carry(({ url, headers: { te } }, response) => {
-    text(get(url!, te ? { te: String(te) } : {})).then((body) => response.end(body), () => response.end("failed"));
-  }));
-  for (const [path, want] of [["/late", "failed"], ["/sound", "ok"]]) {
-    assert.equal(await new Session().run(async () => (await call(url + path)).text()), want);
-  }
-});
-
-// The fetch of Node.js 20 has no HTTP/2, so this publishes what later ones do.
-inSession("tokens are taken from undici's headers and trailers of HTTP/2", async () => {
-  const request = { origin: "https://callee.test", headers: [HEADER, "new", SENDER_HEADER, nameOf(Session.current())], addHeader() {} };
-  channel("undici:request:create").publish({ request });
-  channel("undici:request:headers").publish({ request, response: { headers: { [HEADER]: [tokenOf("w1"), tokenOf("w2")] } } });
-  channel("undici:request:trailers").publish({ request, trailers: { [HEADER]: tokenOf("w3") } });
-  assert.equal(seen(), "w1 w2 w3");
-});
-
-inSession("a trailer that repeats the header does not move the session", async (t) => {
-  const rest = signal();
-  const reply = await call(await serve(t, carry(async (_, response) => {
-    await write("w1");
-    response.write("o");
-    await rest.promise;
-    response.end("k");
-  })));
-  Session.current().advance([tokenOf("w1")], tokenOf("w2"));
-  rest.resolve();
-  assert.deepEqual([await reply.text(), seen()], ["ok", "w2"]);
-});
 
 test("a second answer does not change the length of one that waits for a logout", { todo: "`finished` stays false" }, async (t) => {
   const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
