@@ -65,7 +65,8 @@ class Model implements Backend {
   settled = 0;
   elapsed = 0;
   readonly #name = this.#header.subarray(FAKE.length).toString("hex");
-  readonly mark = `${EVERYWHERE}-${this.#name}`;
+  readonly #mark = `${EVERYWHERE}-${this.#name}`;
+  mark: string | undefined = this.#mark;
   /** All that its mark stands for. A cluster's stands for more, but only this is promised. */
   #pinned = 0n;
   readonly #stamps = new Map<string, Pick<Write, "dated" | "at">>();
@@ -76,7 +77,9 @@ class Model implements Backend {
     return performance.timeOrigin + performance.now();
   }
 
-  close(): void {}
+  close(): void {
+    this.mark = undefined;
+  }
 
   /** Other fakes' parts of the token come back. */
   async run(name: string, args: Argument[]): Promise<unknown> {
@@ -123,13 +126,13 @@ class Model implements Backend {
       throw new WaypointError("ERR", "the stream's header cannot stand for this session: it has no mark of one of its clusters");
     }
     this.#pinned |= this.#pastOf(this.#sync(text, false));
-    return this.mark;
+    return this.#mark;
   }
 
   /** Other fakes' marks come back. So does that of every region, as one that stands for the writes so far. */
   #sync(text: string, all: boolean): string {
     const marks = text.split(".").filter(isMark).map((mark) => (mark === EVERYWHERE ? UNTIL + nextVersion() : mark));
-    const others = marks.filter((mark) => !mark.startsWith(this.mark));
+    const others = marks.filter((mark) => !mark.startsWith(this.#mark));
     const until = all ? Infinity : Math.max(...marks.map((mark) => (mark.startsWith(UNTIL) ? parseInt(mark.slice(UNTIL.length)) : 0)));
     const past = this.writes.reduce((past, w, place) => (w.dated < until ? past | (1n << BigInt(place)) : past), this.#pastOf(text));
     return [this.#tokenOf(others.length < marks.length ? past | this.#pinned : past), ...others].join(".");

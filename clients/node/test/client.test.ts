@@ -2,12 +2,14 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate as later, setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
 import { Client, HEADER, middleware, Session, sessionFetch, spans } from "../src/index.js";
+import type { Backend } from "../src/region.js";
 import { relayTo } from "./relay.js";
 import { inSession, serve } from "./serve.js";
+import { neverGiveUp, neverHedge } from "./timers.js";
 
 interface Setup {
   /** Three servers of one region; `pid` is the first one's process. */
@@ -34,14 +36,16 @@ inSession("a session sees its writes and deletes in another region", async () =>
   assert.deepEqual(values, [bytes, Buffer.alloc(0), null]);
 });
 
-inSession("a wide fan-out keeps the token short and complete", async () => {
+inSession("a wide fan-out keeps the token short and complete", async (t) => {
+  neverGiveUp(t);
   const keys = Array.from({ length: 1500 }, (_, i) => `wide:${i}`);
   await Promise.all(keys.map((key) => east.set(key, key)));
   assert.ok(Session.current().export().split(".").length <= 8);
   assert.deepEqual((await west.mget(keys)).map(String), keys);
 });
 
-inSession("a fill is cached, but loses to a write that its miss did not see", async () => {
+inSession("a fill is cached, but loses to a write that its miss did not see", async (t) => {
+  neverGiveUp(t);
   assert.equal(String(await east.getOrLoad("row", async () => "loaded")), "loaded");
   assert.equal(String(await west.getOrLoad("row", async () => assert.fail("loaded twice"))), "loaded");
   const updater = new Session();
@@ -151,6 +155,7 @@ inSession("calls move off a paused server to one learned from the cluster", asyn
 });
 
 inSession("OOM is only for a write that cannot have landed", async (t) => {
+  neverHedge(t);
   const refusals = ["-TRYAGAIN it may have taken effect\r\n"];
   const addr = await relayTo(t, setup.west, (name) => (name === "WP.SET" ? (refusals.pop() ?? "-OOM full\r\n") : undefined));
   const client = await Client.connect({ ambient: true, addrs: [addr] });
@@ -187,6 +192,7 @@ inSession("fallbacks are counted, and logged once with their cause", async (t) =
 });
 
 inSession("a read-through checks what a write checks", async (t) => {
+  neverGiveUp(t);
   const sent: string[] = [];
   const client = await Client.connect({ ambient: true, addrs: setup.east, trace: ({ command }) => sent.push(command) });
   t.after(() => client.close());
@@ -222,6 +228,7 @@ inSession("a key that is cut through an emoji is refused", async () => {
 });
 
 inSession("neither a span nor a warning names a key that was refused", async (t) => {
+  neverGiveUp(t);
   const addr = await relayTo(t, setup.west, (name) => (name === "WP.FILL" ? "-NOPERM User web has no permissions to write the 'login:5ecre7' key\r\n" : undefined));
   const exporter = new InMemorySpanExporter();
   const client = await Client.connect({ ambient: true, addrs: [addr], trace: spans(new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test")) });
@@ -249,11 +256,16 @@ inSession("parallel calls of one session do not each go through all its tokens",
 });
 
 test("a merge counts against its call's timeout", async (t) => {
-  // These stand aside and are never answered, so the connection does not fall silent.
-  const addr = await relayTo(t, setup.west, (name) => (["WP.MERGE", "WP.GET"].includes(name) ? "+LATER\r\n" : undefined));
-  const client = await Client.connect({ ambient: true, addrs: [addr], timeoutMs: 2000 });
-  t.after(() => client.close());
-  const [branches, began] = [Session.import(Array.from({ length: 9 }, (_, i) => `branch${i}`).join(".")), performance.now()];
-  await assert.rejects(branches.run(() => client.get("k")), { code: "UNAVAILABLE" });
-  assert.ok(performance.now() - began < 3800);
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const pass = (ms: number) => later().then(() => ((now += ms), t.mock.timers.tick(ms), later()));
+  const deadlines: Record<string, number | undefined> = {};
+  const run: Backend["run"] = (name, _args, _write, _quick, _wait, deadline) => new Promise(() => (deadlines[name] = deadline));
+  const silent = Reflect.construct(Client, [{ deadline: () => now + 2000, run }, {}]) as Client;
+  void silent.using(Session.import(Array.from({ length: 9 }, (_, i) => `branch${i}`).join("."))).get("k");
+  await pass(1999);
+  assert.deepEqual(deadlines, { "WP.MERGE": 2000 });
+  await pass(1);
+  assert.deepEqual(deadlines, { "WP.MERGE": 2000, "WP.GET": 2000 });
 });

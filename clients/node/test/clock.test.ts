@@ -7,10 +7,19 @@ import { Client, Session } from "../src/index.js";
 import { Merger } from "../src/merge.js";
 import type { Backend } from "../src/region.js";
 import { inSession } from "./serve.js";
+import { neverGiveUp, neverHedge } from "./timers.js";
 
 const idTime = (words: string[]) => parseInt(words.at(-1)!) / 1000;
 const bulk = (word: string | number) => `$${String(word).length}\r\n${word}\r\n`;
 const stall = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+
+/** Stops this process's clocks, and returns what moves them on. */
+function stopClocks(t: TestContext): (ms: number) => void {
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(Date, "now", () => performance.timeOrigin + now);
+  return (ms) => void (now += ms);
+}
 
 /** A server that judges IDs and TTLs as a real one does. */
 class Fake {
@@ -71,31 +80,34 @@ async function connect(t: TestContext, ...fakes: Fake[]): Promise<Client> {
 }
 
 /** Answers the next such command at once, but keeps this process from reading the reply. */
-function stallAfter(fake: Fake, name: string, reply = (words: string[]) => fake.answer(words)): void {
+function stallAfter(t: TestContext, fake: Fake, name: string, reply = (words: string[]) => fake.answer(words)): void {
+  const pass = stopClocks(t);
   fake.script = (words, socket) => {
     if (words[0] !== name) return undefined;
     fake.script = () => {};
     socket.write(reply(words));
-    stall(STALL_MS);
+    pass(STALL_MS);
     return "";
   };
 }
 
 inSession("a TIME reply that was read after a stall is not trusted", async (t) => {
   const fake = await Fake.start(t);
-  stallAfter(fake, "TIME");
+  stallAfter(t, fake, "TIME");
   await fake.wantFreshId(await connect(t, fake));
 });
 
 inSession("nor is the time in a BADID", async (t) => {
   const fake = await Fake.start(t);
+  stallAfter(t, fake, "WP.SET", () => `-BADID late; server time ${Math.floor(1000 * fake.now)}\r\n`);
   const client = await connect(t, fake);
-  stallAfter(fake, "WP.SET", () => `-BADID late; server time ${Math.floor(1000 * fake.now)}\r\n`);
   await client.set("k", "v");
   await fake.wantFreshId(client);
 });
 
 inSession("a client that was suspended asks the time before it writes", async (t) => {
+  const now = performance.now();
+  t.mock.method(performance, "now", () => now);
   const fake = await Fake.start(t);
   const client = await connect(t, fake);
   fake.aheadMs = 30_000; // too little for servers to refuse its IDs
@@ -121,6 +133,8 @@ for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as con
   });
 
   inSession(`a write that may have landed before a suspension of ${aheadMs} ms takes no new ID`, async (t) => {
+    neverHedge(t);
+    neverGiveUp(t);
     const fake = await Fake.start(t);
     const client = await connect(t, fake);
     fake.aheadMs = aheadMs;
@@ -133,6 +147,8 @@ for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as con
 }
 
 inSession("an ID is kept while a copy may land, and the write becomes a delete once its TTL has run out", async (t) => {
+  neverHedge(t);
+  neverGiveUp(t);
   const fake = await Fake.start(t);
   const client = await connect(t, fake);
   fake.script = (words) => {
@@ -166,6 +182,8 @@ inSession("a short TTL is not spent at a server that is cut off again", async (t
 });
 
 inSession("a connection that is closed after LOST fails only that session", async (t) => {
+  neverHedge(t);
+  neverGiveUp(t);
   const fake = await Fake.start(t);
   const client = await connect(t, fake);
   fake.script = (words, socket) => void (words[1] === "lost" && socket.end("-LOST writes were destroyed\r\n"));

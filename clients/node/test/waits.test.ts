@@ -4,6 +4,7 @@ import { after, type TestContext } from "node:test";
 import { type Call, Client, Session } from "../src/index.js";
 import { relayTo } from "./relay.js";
 import { inSession } from "./serve.js";
+import { neverGiveUp, neverHedge } from "./timers.js";
 
 const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tests with npm test")) as { east: string[]; west: string };
 const east = await Client.connect({ ambient: true, addrs: setup.east.slice(1) });
@@ -11,6 +12,8 @@ after(() => east.close());
 
 /** Connects to the west through a relay. The next WP.GETs get the `script`'s answers, and one without a reply hangs up. */
 async function relayed(t: TestContext, trace?: (call: Call) => void) {
+  neverHedge(t);
+  neverGiveUp(t);
   const [script, sent]: [string[], string[]] = [[], []];
   const addr = await relayTo(t, setup.west, (name) => {
     sent.push(name);
