@@ -5,9 +5,9 @@ import { inSession } from "./serve.js";
 
 inSession("two messages of one millisecond are two writes, in order", async () => {
   const cache = new FakeClient({ ambient: true });
-  const [first, second] = [await cache.messageHeaders(), await cache.messageHeaders()];
+  const [first, between, second] = [await cache.messageHeaders(), await cache.messageHeaders(), await cache.messageHeaders()];
   await cache.set("seat", "held", { id: new MessageId(first, 0) });
-  await cache.del("seat");
+  await cache.del("seat", { id: new MessageId(between, 0) });
   await cache.set("seat", "held", { id: new MessageId(Object.entries(second).values(), 0) });
   assert.equal(String(await cache.get("seat")), "held");
 });
