@@ -40,8 +40,8 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	m.noteRead(seen, key)
 	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
 	at, value := m.shown(key, seen)
-	disputed := value != nil && !m.isTrusted(m.writes[at], seen)
-	if value != nil && !disputed && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
+	hint := value != nil && m.writes[at].isHint()
+	if value != nil && !hint && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
 		return resp.V2.AppendNull(resp.AppendBulk(out, value)), nil
 	}
 	// Its row is newer than the absences that have followed that write.
@@ -52,23 +52,19 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 		at = i
 	}
 	ticket := strconv.Itoa(at)
-	if disputed || slices.Contains(m.revisions(key, seen, m.now), -1) {
+	if hint || slices.Contains(m.revisions(key, seen), -1) {
 		ticket = "!" + ticket
 	}
 	return resp.AppendBulk(resp.V2.AppendNull(out), ticket), nil
 }
 
-// isTrusted is false for a write that raced a fill, or has a revision that follows a higher one, or none.
-// A read-through call misses on it.
-func (m *model) isTrusted(w write, seen past) bool {
-	disputes := func(other int64) bool { return other < 0 || other > w.revision }
-	return w.madeAt == 0 || !w.disputed && (w.revision < 0 || !slices.ContainsFunc(m.revisions(w.key, seen, w.at), disputes))
-}
+// isHint reports whether SetRow made the write. A read-through call misses on it.
+func (w write) isHint() bool { return w.madeAt != 0 && w.revision >= 0 }
 
-// revisions returns those of a key's visible writes from the minute before a time, and since.
-func (m *model) revisions(key string, seen past, at time.Duration) (revisions []int64) {
+// revisions returns those of a key's visible writes from the last minute.
+func (m *model) revisions(key string, seen past) (revisions []int64) {
 	for i, w := range m.writes {
-		if w.key == key && (i < m.settled || seen.Bit(i) == 1) && w.at > at-time.Minute {
+		if w.key == key && (i < m.settled || seen.Bit(i) == 1) && w.at > m.now-time.Minute {
 			revisions = append(revisions, w.revision)
 		}
 	}
@@ -114,8 +110,6 @@ func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) 
 		}
 		lost = last >= 0 && m.writes[last].liveAt(m.now) && bytes.HasPrefix(m.writes[last].value, []byte(prefix))
 		fill.revision = cmp.Or(fill.revision, -1) // a warmed row's zero is none
-	} else if lost && last >= 0 && !bytes.Equal(m.writes[last].value, fill.value) {
-		m.writes[last].disputed = true
 	}
 	if lost {
 		return m.write(tokens)

@@ -130,7 +130,7 @@ func TestThePrimaryIsAskedWhenRevisionsLeaveARowInDoubt(t *testing.T) {
 	err := cache.Del(ctx, "long ago")
 	cache.Advance(61 * time.Second)
 	err = errors.Join(err, cache.DelRow(ctx, "overtaken", 2), cache.Del(ctx, "deleted"), cache.Del(ctx, "set late"))
-	for _, key := range []string{"overtaken", "set late", "trusted"} {
+	for _, key := range []string{"overtaken", "set late", "in order"} {
 		err = errors.Join(err, cache.SetRow(ctx, key, []byte("set"), time.Hour, 1))
 	}
 	if err != nil {
@@ -142,7 +142,7 @@ func TestThePrimaryIsAskedWhenRevisionsLeaveARowInDoubt(t *testing.T) {
 		}
 		return []byte("old"), 1, nil
 	}
-	for key, value := range map[string]string{"overtaken": "new", "deleted": "new", "set late": "new", "trusted": "set", "long ago": "old"} {
+	for key, value := range map[string]string{"overtaken": "new", "deleted": "new", "set late": "new", "in order": "new", "long ago": "old"} {
 		if got, err := cache.GetOrLoadRow(ctx, key, client.RowOptions{}, load); err != nil || string(got) != value {
 			t.Errorf("%s is %q (%v), want %q", key, got, err, value)
 		}
@@ -183,17 +183,16 @@ func wantRow(t *testing.T, got []byte, err error, value string) {
 	}
 }
 
-func TestASetThatRacesAFillIsDisputed(t *testing.T) {
+func TestARacingLoadReplacesASetRowAndNoSet(t *testing.T) {
 	cache, ctx := wptest.New(t), begin(t)
-	race := sync.OnceFunc(func() { set(begin(t), t, cache, "fare", "old") })
-	load := func(context.Context, client.Source) ([]byte, int64, error) {
-		race()
-		return []byte("new"), 2, nil
+	for kept, write := range map[string]func(key string) error{
+		"written": func(key string) error { return cache.Set(ctx, key, []byte("written"), 0) },
+		"loaded":  func(key string) error { return cache.SetRow(ctx, key, []byte("written"), 0, 1) },
+	} {
+		_, errFirst := cache.GetOrLoad(ctx, kept, 0, func(context.Context) ([]byte, error) { return []byte("loaded"), write(kept) })
+		got, err := cache.GetOrLoad(ctx, kept, 0, func(context.Context) ([]byte, error) { return []byte("loaded"), nil })
+		wantRow(t, got, errors.Join(errFirst, err), kept)
 	}
-	_, errFirst := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{}, load)
-	cache.Settle()
-	got, err := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{}, load)
-	wantRow(t, got, errors.Join(errFirst, err), "new")
 }
 
 func TestNoRowIsWarmedOverItsOwnSessionsDeleteInThePause(t *testing.T) {

@@ -243,8 +243,12 @@ func writeRacesLoad(s *stage) {
 				return "399"
 			}))
 			s.token += "." + writer.Export()
-			s.want("480 399", s.west, s.get(key), s.row(key, "", "350 3", "399 3"))
-			s.want("399", s.east, s.row(key, "", "loaded 3", "loaded 3"))
+			kept := "480"
+			if name == "row" {
+				kept = "399"
+			}
+			s.want("480 "+kept, s.west, s.get(key), s.row(key, "", "350 3", "399 3"))
+			s.want(kept, s.east, s.row(key, "", "loaded 3", "loaded 3"))
 		}
 	}
 }
@@ -261,7 +265,7 @@ func writeComesLate(s *stage) {
 	setRow("480", 1)
 	s.want("480 399", s.west, s.get("k"), s.row("k", "", "480 1", "399 2"))
 	setRowAfter(s.token, "410", 3) // or it might race the fill of a moment ago, and be loaded again
-	s.want("410", s.west, s.row("k", "", "loaded 3", "loaded 3"))
+	s.want("410 loaded loaded", s.west, s.get("k"), s.row("k", "", "standby 3", "loaded 3"), s.row("k", "", "twice 3", "twice 3"))
 	s.want("ok 420", s.east, s.set("k", "420"), s.row("k", "", "loaded 3", "loaded 3"))
 	// The row of that Set may have had any revision.
 	setRowAfter(s.token, "455", 5) // or only clocks would order the two

@@ -50,7 +50,7 @@ func TestAbsenceErasesNoValueThatItsMissPassedOver(t *testing.T) {
 	absent := func(missed string) string {
 		return string(c.Do(slices.Concat([]string{"WP.FILL", "fare", ""}, strings.Fields(missed), []string{"ABSENT"})...).Text)
 	}
-	// After an absence, which has no revision, a write with one is disputed.
+	// A write with a revision is a hint, which WP.LOAD passes over.
 	set := string(c.Do("WP.SET", "fare", "455", absent(miss(t, c, "fare new")), "ID", "*", "REV", "5").Text)
 	if got := absent(miss(t, c, "fare "+set)); !strings.HasPrefix(got, "STALE") {
 		t.Errorf("the second absence gave %q", got)

@@ -11,12 +11,12 @@ import (
 func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], false) }
 
 // wpExport is wpDump with a third list between those two. It has 1 for each value that is
-// disputed, and that read-through calls must not trust once it has been imported.
+// a hint, and that read-through calls must not trust once it has been imported.
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
 
-func (c *plainSession) dump(keys [][]byte, withDisputes bool) error {
+func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 	r := plain(node.Get, keys...)
-	r.ReadsThrough = withDisputes
+	r.ReadsThrough = withHints
 	err := checkKeys(keys)
 	if err == nil {
 		err = c.step(r)
@@ -26,19 +26,19 @@ func (c *plainSession) dump(keys [][]byte, withDisputes bool) error {
 	}
 	return c.replyWithValues(r, func(dst []byte, results []node.Result) []byte {
 		lists := 2
-		if withDisputes {
+		if withHints {
 			lists++
 		}
 		dst = resp.AppendArray(dst, lists*len(results))
 		for i := range results {
 			dst = resp.AppendInt(dst, c.lapse(&results[i], stamp.Millisecond, false))
 		}
-		for i := 0; withDisputes && i < len(results); i++ {
-			var disputed int64
-			if results[i].Found && results[i].Disputed() {
-				disputed = 1
+		for i := 0; withHints && i < len(results); i++ {
+			var hint int64
+			if results[i].Found && results[i].Hint() {
+				hint = 1
 			}
-			dst = resp.AppendInt(dst, disputed)
+			dst = resp.AppendInt(dst, hint)
 		}
 		return dst
 	})

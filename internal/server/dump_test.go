@@ -9,7 +9,7 @@ import (
 
 func TestADisputedValueIsExportedAndImportedAsSuch(t *testing.T) {
 	c := start(t).dial()
-	token := c.Do("WP.SET", "fare", "399", "new", "REV", "2", "ID", "*").Text
+	token := c.Do("WP.SET", "fare", "399", "new", "ID", "*").Text
 	c.Expect("WP.EXPORT fare absent", "*[:-1 :-2 :0 :0 $399 _]")
 	c.Do("WP.SET", "fare", "480", string(token), "REV", "1", "ID", "*")
 	c.Expect("WP.DUMP fare", "*[:-1 $480]")

@@ -97,7 +97,7 @@ func TestNoSessionGoesBackWhileRowsChangeAndARegionIsCutOff(t *testing.T) {
 }
 
 // A node of six holds some of the keys, and forwards the reads of the others.
-func TestAWriteThatRacedALoadIsAMissOnlyForReadThroughs(t *testing.T) {
+func TestAHintThatRacedALoadIsAMissOnlyForReadThroughs(t *testing.T) {
 	cache := devtest.Start(t, devtest.Options{Nodes: 6, NoRace: true}).Client("us-east-1")
 	ctx := client.WithSession(t.Context(), client.NewSession())
 	for i := range 24 {
@@ -105,7 +105,7 @@ func TestAWriteThatRacedALoadIsAMissOnlyForReadThroughs(t *testing.T) {
 		for _, races := range []bool{true, false} {
 			got, err := cache.GetOrLoad(ctx, key, 0, func(ctx context.Context) ([]byte, error) {
 				if races {
-					return []byte("399"), cache.Set(ctx, key, []byte("480"+padding), 0)
+					return []byte("399"), cache.SetRow(ctx, key, []byte("480"+padding), 0, 1)
 				}
 				return []byte("399"), nil
 			})

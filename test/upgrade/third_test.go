@@ -27,7 +27,7 @@ const (
 	revision = 0x123456789abc
 )
 
-// rowState is what WP.ROWS does with a key's value.
+// rowState is what that release's WP.ROWS did with a key's value.
 type rowState string
 
 const (
@@ -87,7 +87,7 @@ func (s *story) writeNewestKinds(phase string) {
 	})
 	s.fault("heal")
 	for _, want := range s.expected {
-		testutil.Eventually(s.t, "the release has the row "+want.Key, func() bool { return want.checkRow(e) == nil && want.checkRow(w) == nil })
+		testutil.Eventually(s.t, "the release has the row "+want.Key, func() bool { return want.checkRowAs(want.Row, e) == nil && want.checkRowAs(want.Row, w) == nil })
 	}
 }
 
@@ -95,12 +95,15 @@ func (s *story) expectRow(key, value string, row rowState, token string) {
 	s.expected = append(s.expected, expectation{Key: key, Value: []byte(value), Token: token, Row: row})
 }
 
-func (want expectation) checkRow(c conn) error {
+// checkRow requires that the row is served, since every stored write counts as a Set.
+func (want expectation) checkRow(c conn) error { return want.checkRowAs(served, c) }
+
+func (want expectation) checkRowAs(state rowState, c conn) error {
 	if want.Row == "" {
 		return nil
 	}
 	got := c.do("WP.ROWS", want.Key, want.Token).Elems[1].Text
-	if want.Row == served && bytes.Equal(got, want.Value) || want.Row == disputed && got == nil {
+	if state == served && bytes.Equal(got, want.Value) || state == disputed && got == nil {
 		return nil
 	}
 	return fmt.Errorf("%s: the row %s is %.40q, want it %s", c.node, want.Key, got, want.Row)

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -10,7 +11,13 @@ import (
 )
 
 // Writes are at every step as a node loses its peers, so that it alone has some commit records.
-func TestASessionKeepsItsRowThoughAnOlderAtomicWriteCommitsAfterThePurge(t *testing.T) {
+func TestAnAtomicWriteThatCommitsAfterThePurgeIsAValueToEveryRead(t *testing.T) {
+	var late atomic.Bool
+	t.Cleanup(func() {
+		if !late.Load() {
+			t.Error("no write committed after its key was filled")
+		}
+	})
 	direct(t, Chaos, []int{6}, func(p *plan) { p.shards, p.tuning.Grace = 2, second }, func(w *world) {
 		deciders := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.holds(0) })
 		entry, reader := deciders[0], w.machine(w.groups(0)[1][0].Holder.Node)
@@ -34,10 +41,19 @@ func TestASessionKeepsItsRowThoughAnOlderAtomicWriteCommitsAfterThePurge(t *test
 		w.runFor(8 * second)
 		mend()
 		w.runFor(5 * second)
+		committed := false
 		for _, fill := range fills {
-			if read := w.must(reader, string(fill.Keys[0]), node.Op{Kind: node.Get, ReadsThrough: true, Token: fill.Token}); string(read.Results[0].Value) == "480" {
-				w.failf("a session was given 399, and then the older 480")
+			read := func(through bool) string {
+				return string(w.must(reader, string(fill.Keys[0]), node.Op{Kind: node.Get, ReadsThrough: through, Token: fill.Token}).Results[0].Value)
 			}
+			value := read(false)
+			if got := read(true); got != value {
+				w.failf("a read gave %q, and a read-through %q", value, got)
+			}
+			committed = committed || value == "480"
+		}
+		if committed {
+			late.Store(true)
 		}
 	})
 }

@@ -36,39 +36,6 @@ func (w *world) partClocks() (near, far *machine, mend func()) {
 	return near, far, mend
 }
 
-func TestASetIsDisputedByALaterRowOfARegionThatMissedALeap(t *testing.T) {
-	for name, write := range map[string]node.Op{
-		"a set":            {Kind: node.Set, Value: []byte("480")},
-		"an atomic write":  {Kind: node.Atomic, Changes: []node.Change{{Key: []byte("price"), Value: []byte("480")}}},
-		"through a reboot": {Kind: node.Set, Value: []byte("480")},
-	} {
-		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
-				near, far, mend := w.partClocks()
-				if name == "through a reboot" {
-					w.crashFor(near, 100*ms)
-					w.runFor(3 * second)
-				}
-				w.must(near, "price", write)
-				w.runFor(100 * ms)
-				loaded := w.loadRow(far, "price", "399")
-				mend()
-				w.runFor(8 * second)
-				if got := w.must(far, "price", node.Op{Kind: node.Get, ReadsThrough: true, Token: loaded.Token}).Results[0]; string(got.Value) == "480" {
-					w.failf("a session was given 399, and then the older 480")
-				}
-				w.loadRow(far, "price", "399")
-				again := w.must(near, "price", node.Op{Kind: node.Get, ReadsThrough: true})
-				w.runFor(second)
-				set := w.must(near, "price", node.Op{Kind: node.Set, Value: []byte("512"), Token: again.Token})
-				if got := w.must(near, "price", node.Op{Kind: node.Get, ReadsThrough: true, Token: set.Token}).Results[0]; string(got.Value) != "512" {
-					w.failf("after the healing, a set is not trusted")
-				}
-			})
-		})
-	}
-}
-
 func TestABulkFillThroughARestartedNodeLosesToADeleteOnASlowClock(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
 		near, far, mend := w.partClocks()

@@ -9,27 +9,6 @@ import (
 
 // These stories of wrong clocks show bugs that are still open; see expectFailure.
 
-// The drift is that of 200 ppm in a cut of ten minutes.
-func TestASetIsDisputedByALaterRowOfARegionThatHasDriftedBehind(t *testing.T) {
-	expectFailure(t, "clocks that drift in a cut", "the older 480", Chaos, []int{3, 3}, slowHeartbeat, func(w *world) {
-		near, far := w.regions[0][0], w.regions[1][0]
-		w.runFor(second)
-		mend := w.isolateRegion(1)
-		for _, m := range w.regions[0] {
-			m.driftPPM = 6000
-		}
-		w.runFor(20 * second)
-		w.must(near, "price", node.Op{Kind: node.Set, Value: []byte("480")})
-		w.runFor(20 * ms)
-		loaded := w.loadRow(far, "price", "399")
-		mend()
-		w.runFor(8 * second)
-		if got := w.must(far, "price", node.Op{Kind: node.Get, ReadsThrough: true, Token: loaded.Token}).Results[0]; string(got.Value) == "480" {
-			w.failf("a session was given 399, and then the older 480")
-		}
-	})
-}
-
 func TestABulkFillThroughARestartedNodeLosesToADeleteOverAMinuteBehind(t *testing.T) {
 	expectFailure(t, "clocks over a minute apart", "the row of changed gave <nil>", Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
 		near, far, mend := w.partClocks()

@@ -10,8 +10,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-// Read-through calls are made beside the clients' own. One may always miss, since it
-// then turns to the database. So only its hits are judged, and no session goes on from it.
+// Read-through calls are made beside the clients' own. One must miss on a hint, and is
+// otherwise judged like any read. No session goes on from it.
 
 // readThroughSoon has a copy of a session, which has just been given a row, ask for its key again.
 func (w *world) readThroughSoon(key int, s session) {
@@ -37,7 +37,13 @@ func (w *world) readThrough(m *machine, key int, s session) {
 		w.failf("bad token: %v", err)
 	}
 	op.Done = func(*node.Op) {
-		if op.Err != nil || !op.Results[0].Found {
+		if op.Err != nil {
+			return
+		}
+		if !op.Results[0].Found {
+			w.after(0, func() {
+				w.checkMiss(&call{m: m, keys: []int{key}, session: s, got: []int{oracle.Miss}}, op.Results[0].Hint())
+			})
 			return
 		}
 		w.count("read-through hits checked")
@@ -52,23 +58,22 @@ func (w *world) readThrough(m *machine, key int, s session) {
 	m.submit(op)
 }
 
-// checkHit judges write n, which a read-through gave to a session that knew of some writes and fills.
-func (w *world) checkHit(n int, known oracle.Set) error {
-	got := w.writes[n]
-	if err := w.history.CheckRevision(n, known); err != nil || got.Fill != nil || w.history.ForgetsRevisions {
-		return err
+// checkMiss judges a read-through that found nothing, or says that it passed over a hint.
+func (w *world) checkMiss(c *call, hint bool) {
+	w.count("read-through misses checked")
+	if !hint {
+		w.check(c, oracle.Set{})
+	} else if !slices.ContainsFunc(w.writes, func(wr *write) bool { return wr.Key == c.keys[0] && wr.isHint() }) {
+		w.failf("false miss: %v passed over a value", c)
 	}
-	for i := range known.All() {
-		switch other := w.writes[i]; {
-		case i == n || other.Key != got.Key:
-		case got.Revision != 0 && other.Revision == 0:
-			return fmt.Errorf("old row: nothing tells that w%d is newer than w%d, which had no revision", n, i)
-		case other.Fill != nil && w.gentle() && got.ackedAt < other.issuedAt-clocksAgreeWithin:
-			return fmt.Errorf("went back: got w%d, which was acknowledged before the row of w%d was filled", n, i)
-		}
-	}
-	return nil
 }
 
-// clocksAgreeWithin bounds the difference between regions' cluster times in a gentle run.
-const clocksAgreeWithin = 20 * ms
+func (wr *write) isHint() bool { return wr.Fill == nil && !wr.Delete && wr.Revision != 0 }
+
+// checkHit judges write n, which a read-through gave to a session that knew of some writes and fills.
+func (w *world) checkHit(n int, known oracle.Set) error {
+	if w.writes[n].isHint() {
+		return fmt.Errorf("old row: w%d is a hint, which must be loaded again", n)
+	}
+	return w.history.CheckRevision(n, known)
+}

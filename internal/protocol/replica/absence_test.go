@@ -57,6 +57,8 @@ func TestAnAbsenceErasesNoValueThatItsReplicaHasEvicted(t *testing.T) {
 		value := remoteEntry(old, 0, 3)
 		if value.Coordinator = 1; c.filled {
 			value.Record = mvcc.NewFill(mvcc.Miss{Version: value.Version, Floor: old - ms}, old, value.Value, 0, 0)
+		} else {
+			mvcc.SetRevision(&value.Record, 1)
 		}
 		give(value, roomy)
 		if small.watermark, small.purged = roomy.watermark, roomy.purged; !c.purged {

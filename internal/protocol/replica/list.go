@@ -28,7 +28,7 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 		record, _ := s.findHeld(hash, key, view)
 		// A commit record may set or delete a key that is marked.
 		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) {
-			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Disputed: marked})
+			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
 		}
 	}
 	end := cursor

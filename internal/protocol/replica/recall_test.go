@@ -15,7 +15,7 @@ func readThrough(s *Replica, through stamp.Time, load *wire.LoadOptions) *wire.R
 	return s.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{1: through}, ReadsThrough: true, Load: load})
 }
 
-func TestASpilledRevisionDisputesALateWrite(t *testing.T) {
+func TestALateHintIsAMissBesideASpilledRevision(t *testing.T) {
 	for _, load := range []*wire.LoadOptions{nil, {}} {
 		s := nearlyFull()
 		deleted, late := remoteEntry(start+1, mvcc.Dead, 0), remoteEntry(start+2, 0, 3)
@@ -24,7 +24,7 @@ func TestASpilledRevisionDisputesALateWrite(t *testing.T) {
 		mvcc.SetRevision(&late.Record, 1)
 		s.spill(deleted)
 		s.letIn(late)
-		if value := readThrough(s, start+2, load).Values[0]; value.Found || !value.Disputed {
+		if value := readThrough(s, start+2, load).Values[0]; value.Found || !value.Hint {
 			t.Errorf("with options %v, a read-through finds %+v", load, value)
 		}
 	}

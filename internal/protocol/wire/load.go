@@ -15,7 +15,7 @@ const StandbyLag = mvcc.StandbyLag
 type LoadOptions struct {
 	// Prefix makes a miss of any value that does not begin with it.
 	Prefix []byte
-	// Since, unless zero, makes a miss of any value from before that time.
+	// Since, unless zero, makes a miss of any fill from before that time.
 	Since stamp.Time
 	// Loader, unless zero, asks for the key's lease. A miss is then described only
 	// if that loader holds it. With Release it gives the lease up, and with Renew it extends it.
@@ -30,7 +30,7 @@ func (o *LoadOptions) Tends() bool { return o.Release || o.Renew }
 
 // Accepts reports whether a live record is a hit, given its value as it was written.
 func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
-	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || mvcc.CurrentAt(r) >= o.Since)
+	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || r.Flags&mvcc.Filled == 0 || mvcc.CurrentAt(r) >= o.Since)
 }
 
 // Leases reports whether the request is about a lease.

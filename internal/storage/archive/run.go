@@ -38,8 +38,6 @@ type Bounds struct {
 	Version stamp.Version
 	// Settled is a time that covers the stamps of the writes that they stand for.
 	Settled stamp.Time
-	// Told is the latest time at which they were told of a row in a database.
-	Told stamp.Time
 	// Lapse is the time after which none of them is needed.
 	Lapse stamp.Time
 }
@@ -48,7 +46,7 @@ func (b *Bounds) merge(o *Bounds) {
 	if b.Version.Less(o.Version) {
 		b.Version = o.Version
 	}
-	b.Settled, b.Told, b.Lapse = max(b.Settled, o.Settled), max(b.Told, o.Told), max(b.Lapse, o.Lapse)
+	b.Settled, b.Lapse = max(b.Settled, o.Settled), max(b.Lapse, o.Lapse)
 }
 
 // run is a sequence of pages, whose items are in the order of their positions.

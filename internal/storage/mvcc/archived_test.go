@@ -9,26 +9,19 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-func asWritten(r Record) []byte { return r.Value }
-
 // readsThrough returns the value that a read-through finds, or else nothing.
 func (s *shelf) readsThrough(name string) string {
 	key := []byte(name)
 	hash, store := keyspace.Hash(key), s.stores[0]
-	shown, e := store.Find(hash, key, &Everything)
-	for _, mark := range store.Marks(hash, key, &Everything, shown.Version) {
-		if store.DisputedMark(hash, key, mark) {
-			return "a disputed mark"
-		}
-	}
-	if !Live(&shown, s.now) || store.Disputed(hash, key, &shown, e, &Everything, asWritten) {
+	shown, _ := store.Find(hash, key, &Everything)
+	if !Live(&shown, s.now) || IsHint(&shown) {
 		return ""
 	}
 	return string(shown.Value)
 }
 
 // One store keeps every tombstone in memory, and the other moves them to disk at random.
-func TestTombstonesOnDiskDisputeWhatThoseInMemoryDo(t *testing.T) {
+func TestTombstonesOnDiskHideWhatThoseInMemoryDo(t *testing.T) {
 	const ms = stamp.Millisecond
 	plain, archived, r := newShelf(1, false), newShelf(1, false), rand.New(rand.NewPCG(3, 0))
 	for step := range 30000 {

@@ -10,22 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
-// The second write has the highest version. Slower writers of still older rows come after it.
-func TestAWriteAmongManyFallingRevisionsIsDisputed(t *testing.T) {
-	var entries []*Entry
-	for i := range stamp.Time(2 * maxRevisions) {
-		write := Record{Version: stamp.Version{Time: longAgo - i}, Value: []byte{byte(i)}}
-		if i == 1 {
-			write.Version.Time = longAgo + 1
-		}
-		SetRevision(&write, Revision(100-i))
-		entries = append(entries, stamped(0, longAgo+10+i, write))
-		if i > 0 && !disputedWith(entries, 1<<len(entries)-1) {
-			t.Errorf("after %d revisions, the row of 99 is trusted over that of 100", len(entries))
-		}
-	}
-}
-
 // The miss's replica held the write, but its view did not show it yet.
 func TestAFillHidesNoWriteJustAboveItsMiss(t *testing.T) {
 	miss := Miss{Version: stamp.Version{Time: longAgo, Rand: 1}}

@@ -104,10 +104,13 @@ func (h *history) lastUnrevised() stamp.Time {
 	return h.lastDot()
 }
 
-// SetRevision gives a new set or delete its revision, if it has one.
+// SetRevision gives a new set or delete its revision, if it has one. That makes a hint of a set.
 func SetRevision(write *Record, revision Revision) {
 	if revision != 0 {
 		w := historyWriter{}
+		if write.Flags&Dead == 0 {
+			w.number(itemHint, 0)
+		}
 		w.revision(itemRevision, 0, revision)
 		write.History = w.data
 	}

@@ -17,18 +17,18 @@ func (w *world) slowLoad(m *machine, row string) (fill func()) {
 	}
 }
 
-// watchHold reads the hold in every way that heeds a dispute, until its marks have long settled.
-func (w *world) watchHold(m *machine, after token.Token, value string, disputed bool) {
+// watchHold reads the hold in every way that heeds a hint, until its marks have long settled.
+func (w *world) watchHold(m *machine, after token.Token, value string, hint bool) {
 	for i := range 300 {
 		for _, load := range []*wire.LoadOptions{nil, {}} {
 			got := w.must(m, "hold", node.Op{Kind: node.Get, ReadsThrough: true, Load: load, Token: after}).Results[0]
-			if got.Found == disputed || got.Found && string(got.Value) != value {
+			if got.Found == hint || got.Found && string(got.Value) != value {
 				w.failf("read-through %d gave %q", i, got.Value)
 			}
 		}
 		got := w.must(m, "hold", node.Op{Kind: node.Get, ReadsThrough: true, Plain: true, Token: after}).Results[0]
-		if string(got.Value) != value || got.Disputed() != disputed {
-			w.failf("export %d gave %q, and disputed is %v", i, got.Value, got.Disputed())
+		if string(got.Value) != value || got.Hint() != hint {
+			w.failf("export %d gave %q, and hint is %v", i, got.Value, got.Hint())
 		}
 		w.runFor(10 * ms)
 	}
@@ -60,7 +60,7 @@ func rebooking() *node.Op {
 	return &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: fareKey, Value: []byte("455")}, {Key: holdKey, Value: []byte("14C")}}}
 }
 
-func TestAnUnappliedValueIsDisputedOnlyByAFillThatRacedIt(t *testing.T) {
+func TestAnUnappliedValueStandsWhateverFillRacedIt(t *testing.T) {
 	for name, races := range map[string]struct{ replaced, own bool }{
 		"no fill":                     {},
 		"a fill raced the last value": {replaced: true},
@@ -89,14 +89,14 @@ func TestAnUnappliedValueIsDisputedOnlyByAFillThatRacedIt(t *testing.T) {
 					late()
 					w.runFor(20 * ms)
 				}
-				w.watchHold(m, write.Token, "14C", races.own)
+				w.watchHold(m, write.Token, "14C", false)
 				mend()
 			})
 		})
 	}
 }
 
-func TestAMarkThatNeverCommitsDisputesNothing(t *testing.T) {
+func TestAMarkThatNeverCommitsHidesNoFill(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 		w.runFor(second)
 		m := w.machines[0]
@@ -107,16 +107,19 @@ func TestAMarkThatNeverCommitsDisputesNothing(t *testing.T) {
 
 func TestAnUnappliedExtensionIsJudgedAsItsValueIs(t *testing.T) {
 	for name, story := range map[string]struct {
-		row, value string
-		races      bool
-		ttl        stamp.Time
+		row, value  string
+		races, hint bool
+		ttl         stamp.Time
 	}{
-		"a fill":                      {row: "9F", value: "9F"},
-		"a set after a fill":          {row: "9F", value: "12A"},
-		"such a set that ends":        {row: "9F", value: "12A", ttl: 150 * ms},
-		"a set that raced a fill":     {row: "9F", value: "12A", races: true},
-		"one that raced, and ends":    {row: "9F", value: "12A", races: true, ttl: 150 * ms},
-		"the same, with an empty row": {value: "12A", races: true, ttl: 150 * ms},
+		"a hint that raced a fill":     {row: "9F", value: "12A", races: true, hint: true},
+		"such a hint that ends":        {row: "9F", value: "12A", races: true, hint: true, ttl: 150 * ms},
+		"that hint, with an empty row": {value: "12A", races: true, hint: true, ttl: 150 * ms},
+		"a fill":                       {row: "9F", value: "9F"},
+		"a set after a fill":           {row: "9F", value: "12A"},
+		"such a set that ends":         {row: "9F", value: "12A", ttl: 150 * ms},
+		"a set that raced a fill":      {row: "9F", value: "12A", races: true},
+		"one that raced, and ends":     {row: "9F", value: "12A", races: true, ttl: 150 * ms},
+		"the same, with an empty row":  {value: "12A", races: true, ttl: 150 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{4}, asItIs, func(w *world) {
@@ -127,7 +130,11 @@ func TestAnUnappliedExtensionIsJudgedAsItsValueIs(t *testing.T) {
 					fill()
 				}
 				if w.runFor(50 * ms); story.value != story.row {
-					w.must(m, "hold", node.Op{Kind: node.Set, Value: []byte(story.value), TTL: story.ttl})
+					set := node.Op{Kind: node.Set, Value: []byte(story.value), TTL: story.ttl}
+					if story.hint {
+						set.Revision = 2
+					}
+					w.must(m, "hold", set)
 				}
 				if w.runFor(20 * ms); story.races {
 					fill()
@@ -135,7 +142,7 @@ func TestAnUnappliedExtensionIsJudgedAsItsValueIs(t *testing.T) {
 				w.runFor(20 * ms)
 				extend := w.extension(entry, m.clock()+hour)
 				mend := w.commitAndCutOff(entry, extend)
-				w.watchHold(m, extend.Token, story.value, story.races)
+				w.watchHold(m, extend.Token, story.value, story.hint)
 				mend()
 			})
 		})

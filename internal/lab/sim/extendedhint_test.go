@@ -9,21 +9,27 @@ import (
 
 // The entry server is cut off as it acknowledges the extension, and the first TTL runs out.
 // Until the write is finished, only its commit record has the value.
-func TestAnUnfinishedExtensionLeavesADisputeAsItWas(t *testing.T) {
+func TestAnUnfinishedExtensionLeavesAHintOrAValueAsItWas(t *testing.T) {
 	for name, story := range map[string]struct {
 		before node.Op
+		value  bool
 		shown  string
 	}{
 		"after a write with no revision": {before: node.Op{Kind: node.Del}},
 		"after a higher revision":        {before: node.Op{Kind: node.Del, Revision: 3}},
-		"after a lower revision":         {before: node.Op{Kind: node.Del, Revision: 1}, shown: "12A"},
+		"after a lower revision":         {before: node.Op{Kind: node.Del, Revision: 1}},
+		"a value":                        {before: node.Op{Kind: node.Del, Revision: 3}, value: true, shown: "12A"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 				w.runFor(second)
 				m, entry := w.machines[0], w.outsider()
 				before := w.must(m, "hold", story.before)
-				w.must(m, "hold", node.Op{Kind: node.Set, Value: []byte("12A"), Revision: 2, TTL: 100 * ms, Token: before.Token})
+				set := node.Op{Kind: node.Set, Value: []byte("12A"), TTL: 100 * ms, Token: before.Token}
+				if !story.value {
+					set.Revision = 2
+				}
+				w.must(m, "hold", set)
 				extend, mend := w.extension(entry, m.clock()+hour), func() {}
 				extend.Done = func(*node.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) }
 				w.await(entry, extend)

@@ -3,15 +3,16 @@ package sim
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// These stories of fills show bugs that are still open; see expectFailure.
+// In these races a key that has a loader may become a miss. It never shows the older value, and the next load is cached.
 
-func TestAWriteThatAFillHasSteppedOverIsShown(t *testing.T) {
-	expectFailure(t, "an ID that all but equals another", `the key has ""`, Chaos, []int{3}, asItIs, func(w *world) {
+func TestAWriteThatAFillHasSteppedOverEndsThatFill(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.runFor(second)
 		id := stamp.Version{Time: m.clock(), Rand: 1}
@@ -19,15 +20,16 @@ func TestAWriteThatAFillHasSteppedOverIsShown(t *testing.T) {
 		miss := w.must(m, "price", node.Op{Kind: node.Get, Load: new(wire.LoadOptions), Token: del.Token})
 		w.must(m, "price", node.Op{Kind: node.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
 		w.must(m, "price", node.Op{Kind: node.Set, Value: []byte("455"), ID: id.Plus(2)})
-		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true}).Results[0]; string(got.Value) != "455" {
+		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true}).Results[0]; got.Found && string(got.Value) != "455" {
 			w.failf("the key has %q", got.Value)
 		}
+		w.expectThrough(m, "price", w.loadRow(m, "price", "455").Token, "455")
 	})
 }
 
 // The other region has the commit record but not the delete, so its finisher's value passes for a rival.
-func TestAnAtomicWriteThatIsFinishedBehindACutErasesNoLaterFill(t *testing.T) {
-	expectFailure(t, "a fill erased by an older atomic write", "got w[-1], not", Chaos, []int{4, 3}, asItIs, func(w *world) {
+func TestAnAtomicWriteThatIsFinishedBehindACutNeverReplacesALaterFill(t *testing.T) {
+	direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
 		w.keys[0].fills = true
 		_, holder, mendEntry := w.leaveUnapplied()
 		defer mendEntry()
@@ -40,6 +42,9 @@ func TestAnAtomicWriteThatIsFinishedBehindACutErasesNoLaterFill(t *testing.T) {
 		}
 		mend()
 		w.runFor(3 * second)
+		if w.get(holder, 0, fill.session).got[0] == oracle.Miss {
+			fill = w.missAndFill(holder, fill)
+		}
 		w.shows(w.get(holder, 0, fill.session), fill.write.number)
 	})
 }

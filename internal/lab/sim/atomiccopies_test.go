@@ -7,9 +7,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// A backdated value has a history already, so it repeats no dots; see open_test.go.
 func TestCopiesOfAnAtomicSetEraseNoFillWhileClocksAreParted(t *testing.T) {
-	expectFailure(t, "a fill erased by an older atomic write", "the fill is gone", Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
+	direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
 		m, _, mend := w.partClocks()
 		changes := []node.Change{{Key: fareKey, Value: []byte("399"), TTL: 200 * ms}, {Key: holdKey, Value: []byte("12A")}}
 		write := node.Op{Kind: node.Atomic, Changes: changes, ID: stamp.Version{Time: m.clock(), Rand: 1}}
