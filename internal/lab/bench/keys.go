@@ -5,8 +5,7 @@ import (
 	"strconv"
 )
 
-// keyNames makes keys of about 30 bytes. Fares and trends are named by the seed
-// alone, so a later run with that seed finds them loaded.
+// keyNames makes keys of about 30 bytes.
 type keyNames struct {
 	fares, trends, probes string
 	// own has the names of a booking's keys by its Home.
@@ -16,10 +15,19 @@ type keyNames struct {
 // ScopePrefix begins the carts and holds of the bookings that a scoped run begins in a region.
 func ScopePrefix(region string) string { return "bench:" + region + ":" }
 
-func newKeyNames(seed uint64, run uint32, regions []string) keyNames {
+// fareSet names a run's fares and trends. A run that preloads its own has them to itself. Those of
+// a preload with no run go by the seed alone, so that later runs with no preload find them.
+func (c *Config) fareSet(run uint32) uint64 {
+	if c.Duration == 0 || c.Preload == 0 || c.sharesFares {
+		return c.Seed
+	}
+	return c.Seed ^ uint64(run)<<32
+}
+
+func newKeyNames(fareSet uint64, run uint32, regions []string) keyNames {
 	k := keyNames{
-		fares:  fmt.Sprintf("bench:%016x:fare:", seed),
-		trends: fmt.Sprintf("bench:%016x:trend:", seed),
+		fares:  fmt.Sprintf("bench:%016x:fare:", fareSet),
+		trends: fmt.Sprintf("bench:%016x:trend:", fareSet),
 		probes: fmt.Sprintf("bench:%08x:probe:", run),
 	}
 	k.own = map[string]*[slots]string{"": ownNames("bench:", run)}

@@ -38,7 +38,7 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 		failed   = []float64{math.Inf(1)} // falling
 		repeated bool
 	)
-	for ; ; cfg.Preload = 0 {
+	for cfg.sharesFares = true; ; cfg.Preload = 0 {
 		record, err := Run(ctx, cfg, target, io.Discard)
 		if err != nil {
 			return nil, err

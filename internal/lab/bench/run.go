@@ -116,13 +116,13 @@ func newGenerator(cfg Config, target Target, progress io.Writer, fail context.Ca
 	if cfg.Preload < 0 {
 		cfg.Preload = cfg.Keys
 	}
-	run := uint32(cfg.Start)
-	if run == 0 {
-		run = rand.Uint32()
+	run := rand.Uint32()
+	if cfg.Start != 0 { // every generator must come to the same
+		run = uint32(rand.NewPCG(cfg.Seed, uint64(cfg.Start)).Uint64())
 	}
 	g := &generator{
 		cfg: cfg, target: target, progress: progress, fail: fail, born: time.Now(),
-		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.Seed, run, target.Cluster.Regions()),
+		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.fareSet(run), run, target.Cluster.Regions()),
 		fares: newZipf(cfg.Keys), trends: newZipf(cfg.Keys/faresPerTrend + 1),
 		meter: newMeter(time.Now()),
 	}
