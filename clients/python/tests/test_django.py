@@ -2,6 +2,7 @@ import asyncio
 import pickle
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Any
 
 import django
@@ -124,26 +125,35 @@ def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) 
     assert SessionStore(key).load() == {}
 
 
-OUTLIVED = pytest.mark.xfail(strict=True, reason="the logout cannot know of the longer life")
-
-
-@pytest.mark.parametrize(
-    ("age", "delay"),
-    [(10_000_000, 10), pytest.param(60, 10, marks=OUTLIVED), pytest.param(10_000_000, 4000, marks=OUTLIVED)],
-)
-def test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it(age: int, delay: int) -> None:
+@pytest.mark.parametrize(("age", "delay"), [(10_000_000, 10), (60, 10), (10_000_000, 4000)])
+def test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it(
+    age: int, delay: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
     fake = Fake()
     with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}):
-        store = logged_in()
-        store.set_expiry(age)
-        store.save()
-        key = store.session_key
-        store.delete()
+        far = logged_in()
+        far.set_expiry(age)
+        far.save()
+        behind_the_cut = {key: far._latest(key)[0] for key in far._keys(far.session_key)}
+        SessionStore(far.session_key).flush()
         fake.advance(delay)
-        with Session():
-            fake.client.set(store._keys(key)[0], store.encode({"user": "ada"}), 10_000_000)
+        monkeypatch.setattr(far, "_latest", lambda *keys: [behind_the_cut[key] for key in keys])
+        monkeypatch.setattr(far, "_write_until", lambda write, _: far._write(write))
+        far.set_expiry(10_000_000)
+        with suppress(UpdateError):
+            far.save()
         fake.advance(10_000_000 - 5)
-        assert SessionStore(key).load() == {}
+        assert SessionStore(far.session_key).load() == {}
+
+
+def test_session_of_an_earlier_release_lives_until_its_logout(cache: Any) -> None:
+    store = SessionStore(key := "e" * 32)
+    cache.client.set(cache.make_key(f"session:{{{key}}}"), store.encode({"user": "ada"}), 600)
+    store["cart"] = 1
+    store.save()
+    assert SessionStore(key).load() == {"user": "ada", "cart": 1}
+    store.flush()
+    assert SessionStore(key).load() == {}
 
 
 def test_late_copy_of_a_save_undoes_nothing(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -225,6 +225,11 @@ class _Model:
                 return self._token(self._past(token))
             case ["WP.STAMP", token]:
                 return [self._token(self._past(token)), self._stamp()]
+            case ["EXPIRE", key, int(seconds)]:
+                if self._value(place := self._newest(key, _EVERY_WRITE)) is None:
+                    return 0
+                self.writes[place] = self.writes[place]._replace(expires=self.elapsed + seconds)
+                return 1
             case ["MGET", *keys]:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")

@@ -5,6 +5,7 @@ writes with IDs, so that a copy which a paused node makes late undoes nothing. U
 reports an outage instead of logging the user out.
 """
 
+import math
 import time
 from collections.abc import Callable
 from contextvars import copy_context
@@ -24,11 +25,14 @@ from ..errors import WaypointError
 from .cache import WaypointCache
 
 _FIRST_PAUSE = 0.002
-_LATE_SAVE = 3600  # how long after a logout a region that is cut off may still save the session, in seconds
+_SPARE_LIFE = 3600  # seconds by which one of a session's keys outlives the other, so that racing saves end neither
 
 
 class SessionStore(SessionBase):
-    """Deleting a session also leaves a mark, so that a request that was saving it cannot undo a logout."""
+    """A login creates a "live" key, saves only extend it, and a logout deletes it. A delete beats every extension.
+
+    Sessions of earlier releases have their data in that key until their next save, and a mark if they were ended.
+    """
 
     _session_key: str | None
 
@@ -59,30 +63,25 @@ class SessionStore(SessionBase):
         if self.session_key is None:
             self.create()
             return
-        before = self._read(self.session_key)
-        if (before is not None) == must_create:
+        live_key, data_key, _ = keys = self._keys(self.session_key)
+        live, before, ended = self._latest(*keys)
+        if (_data_of(live, before, ended) is not None) == must_create:
             raise CreateError if must_create else UpdateError
-        key, mark = self._keys(self.session_key)
-        age = self.get_expiry_age()
-        if age > 0:
-            self._replace(key, before, self.encode(data).encode(), age)
-        # Either this sees the mark of a concurrent delete, or that delete sees this value.
-        deleted = self._latest(mark)[0] is not None
-        if deleted or age <= 0:
-            self._remove(key)
-        if deleted:
+        if (age := self.get_expiry_age()) <= 0:
+            self.delete()
+            return
+        longer = max(age, self.get_session_cookie_age()) + _SPARE_LIFE
+        live_ttl, data_ttl = (age, longer) if live else (longer, age)  # older data must not outlive newer
+        self._replace(data_key, before, self.encode(data).encode(), data_ttl)
+        if must_create:
+            self._replace(live_key, live, b"", live_ttl)
+        elif not finish(self._cache.client._commands.run(["EXPIRE", key_word(live_key), math.ceil(live_ttl)])):
+            self._remove(data_key)
             raise UpdateError
 
     def delete(self, session_key: str | None = None) -> None:
-        session_key = session_key or self.session_key
-        if session_key and (data := self._read(session_key)) is not None:
-            key, mark = self._keys(session_key)
-            try:
-                self._write(partial(self._cache.client.set, mark, b"", self._life_of_mark(data)))
-            except WaypointError as error:
-                if error.code != "OOM":  # a full cache still takes deletes, and refuses the saves that the mark is for
-                    raise
-            finally:
+        if session_key := session_key or self.session_key:
+            for key in self._keys(session_key)[:2]:
                 self._remove(key)
 
     @classmethod
@@ -93,19 +92,12 @@ class SessionStore(SessionBase):
         """The key comes from a cookie, and a long one must not become an error from the cache."""
         return bool(super()._validate_session_key(key) and key and len(key) <= 40 and key.isalnum())
 
-    def _life_of_mark(self, data: bytes) -> int:
-        """It must outlive a save that races the logout, which gives the session its whole age anew."""
-        own: int = self.get_expiry_age(expiry=self.decode(data.decode()).get("_session_expiry"))
-        usual: int = self.get_session_cookie_age()
-        return max(own, usual) + _LATE_SAVE
-
     def _read(self, session_key: str) -> bytes | None:
-        data, mark = self._latest(*self._keys(session_key))
-        return data if mark is None else None
+        return _data_of(*self._latest(*self._keys(session_key)))
 
-    def _keys(self, session_key: str) -> tuple[str, str]:
+    def _keys(self, session_key: str) -> tuple[str, str, str]:
         key = self._cache.make_key(f"session:{{{session_key}}}")
-        return key, f"{key}:deleted"
+        return key, f"{key}:data", f"{key}:deleted"
 
     def _latest(self, *keys: str) -> list[bytes | None]:
         values: list[bytes | None] = finish(self._cache.client._commands.run(["MGET", *map(key_word, keys)]))
@@ -145,3 +137,7 @@ class SessionStore(SessionBase):
                 write()
 
         copy_context().run(entered)
+
+
+def _data_of(live: bytes | None, data: bytes | None, ended: bytes | None) -> bytes | None:
+    return (data or live or None) if live is not None and ended is None else None
