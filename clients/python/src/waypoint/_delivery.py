@@ -106,7 +106,7 @@ class Delivery:
         if write and self._id:
             words = [*(write.lapsed if self._id.lapsed else words), "ID", self._id.for_next_copy()]
         copy = command(words)
-        [attempt] = server.pool.send([copy], self._request.bulk or len(copy.data) >= LARGE)
+        [attempt] = server.pool_for(words[0]).send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._size = len(copy.data)
         if self._needs_ration:
             ration = self._rationed[attempt] = self._rations.after(len(self._copies))
@@ -150,7 +150,7 @@ class Delivery:
         self._wait.seconds += attempt.token_wait
         if attempt.done and attempt in self._rationed:
             self._rationed[attempt].give_back(self._size)
-        server.pool.release([attempt])
+        server.pool_for(self._request.words[0]).release([attempt])
         return server
 
     def _abandon(self) -> None:

@@ -48,7 +48,7 @@ class Servers:
         self.home = leading + sorted(fallbacks, key=lambda server: self._is_beside_first(server.addr))
         for server in before:
             if server not in kept:
-                server.pool.close()
+                server.close()
 
     def _is_beside_first(self, addr: str) -> bool:
         """Such a server is tried last, since what silences the first has often taken its whole machine."""
@@ -68,7 +68,7 @@ class Servers:
     def close(self) -> None:
         self.closed = True
         for server in self._listed + self._learned:
-            server.pool.close()
+            server.close()
 
 
 class Route:

@@ -5,7 +5,7 @@ import ssl
 from dataclasses import dataclass, field
 
 from ._health import Health
-from ._io import IO, Endpoint, Word
+from ._io import IO, Endpoint, Pool, Word
 from .errors import WaypointError
 
 
@@ -40,4 +40,13 @@ class Server:
         self.addr, self.health = addr, Health(addr)
         self.region: bytes | None = None
         """Its region's name, once a server has told that."""
-        self.pool = io.pool(Endpoint(parts[1], int(parts[2]), credentials.tls, greeting, self.health))
+        endpoint = Endpoint(parts[1], int(parts[2]), credentials.tls, greeting, self.health)
+        self.pool, self._plain_writes = io.pool(endpoint), io.pool(endpoint)
+
+    def pool_for(self, command: Word) -> Pool:
+        """A connection that has carried a plain write refuses older IDs, such as a message's."""
+        return self._plain_writes if command == "EXPIRE" else self.pool
+
+    def close(self) -> None:
+        self.pool.close()
+        self._plain_writes.close()
