@@ -8,14 +8,15 @@ from waypoint.testing import Fake
 pytestmark = pytest.mark.usefixtures("session")
 
 
-def test_fake_disputes_a_set_that_races_a_fill() -> None:
+@pytest.mark.parametrize(("revision", "shown"), [(None, b"set"), (4, b"row")])
+def test_fake_keeps_a_set_that_races_a_fill_unless_it_is_a_hint(revision: int | None, shown: bytes) -> None:
     def load() -> str:
-        cache.set("fare", "old")
-        return "new"
+        cache.set("fare", "set", revision=revision)
+        return "row"
 
     cache = Fake().client
     cache.get_or_load("fare", load)
-    assert cache.get_or_load("fare", lambda: "new") == b"new"
+    assert cache.get_or_load("fare", lambda: "row") == shown
 
 
 def test_fake_disputes_a_revision_after_a_warmed_row_with_none() -> None:

@@ -105,7 +105,8 @@ def test_the_fake_asks_the_primary_when_revisions_leave_a_row_in_doubt(fake: Fak
         cache.set("overtaken", "new", revision=2)
         cache.delete("deleted")
         cache.delete("set late")
-        for key in ("overtaken", "set late", "trusted"):
+        cache.set("trusted", "set")
+        for key in ("overtaken", "set late"):
             cache.set(key, "set", revision=1)
         for key in ("overtaken", "deleted", "set late"):
             assert cache.get_or_load_row(key, load) == cache.get(key) == b"new"

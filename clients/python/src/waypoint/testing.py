@@ -59,7 +59,6 @@ class _Write(NamedTuple):
     message: _Message | None = None
     step: int = 0
     loses_to: int = 0  # the writes that came before a message's, and were made after it
-    disputed: bool = False  # it has beaten a fill of another value, whose row may be newer
 
 
 _EVERY_WRITE = -1
@@ -197,14 +196,14 @@ class _Model:
         match words:
             case ["WP.ROWS", *keys, token]:
                 past = self._after_reading(keys, token)
-                return [self._token(past), *(self._row(self._newest(key, past), past) for key in keys)]
+                return [self._token(past), *(self._row(self._newest(key, past)) for key in keys)]
             case ["WP.GET" | "WP.MGET", *keys, token]:
                 past = self._after_reading(keys, token)
                 return [self._token(past), *(self._value(self._newest(key, past)) for key in keys)]
             case ["WP.LOAD", key, token, *options]:
                 past = self._after_reading([key], token)
                 seen = self._newest(key, past)
-                cached: Any = self._row(seen, past)
+                cached: Any = self._row(seen)
                 if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
                     return [self._token(past), cached, None]
                 needs_primary = cached != self._value(seen) or -1 in self._revisions(key, past, self.elapsed)
@@ -240,13 +239,10 @@ class _Model:
         shown = (self._newest(key, past) for key in keys)
         return past if past and all(place < 0 or past >> place & 1 for place in shown) else past | self.settled
 
-    def _row(self, place: int, past: int) -> Word | None:
-        """A read-through call trusts no write that raced a fill, or whose revision follows a higher one, or none."""
-        if place >= 0 and (write := self.writes[place]).made_at:
-            revisions = self._revisions(write.key, past, write.at) if write.revision >= 0 else []
-            if write.disputed or not all(0 <= revision <= write.revision for revision in revisions):
-                return None
-        return self._value(place)
+    def _row(self, place: int) -> Word | None:
+        """A write with a revision is only a hint, which a read-through call loads again."""
+        hint = place >= 0 and self.writes[place].made_at and self.writes[place].revision >= 0
+        return None if hint else self._value(place)
 
     def _revisions(self, key: Word, past: int, at: float) -> list[int]:
         """Those of a key's visible writes from the minute before a time, and since."""
@@ -270,13 +266,7 @@ class _Model:
             lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
             if isinstance(ticket, str) and _option(options, "REV", -1) == 0:  # a warmed row with no revision
                 options = [*options, "REV", -1]
-            elif isinstance(ticket, bytes) and lost:
-                self._dispute(self._newest(key, _EVERY_WRITE), value)
         return 0 if lost else self._store(key, None if absent else value, options, fill=True)
-
-    def _dispute(self, place: int, row: Word) -> None:
-        if self.writes[place].value != row:
-            self.writes[place] = self.writes[place]._replace(disputed=True)
 
     def _has_lost(self, key: Word, ticket: Word, revision: int, prefix: bytes) -> bool:
         earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)
