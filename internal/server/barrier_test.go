@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/overload/overloadtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -127,5 +128,19 @@ func TestBadMarksNameTheirCause(t *testing.T) {
 		"WP.PIN new new new":                       "-ERR",
 	} {
 		c.Expect(command, want)
+	}
+}
+
+func TestOverloadTurnsAwayOnlyTheSyncsAndStampsOfNewSessions(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	mark, begun := textOf(t, c, "WP.PIN", "new"), textOf(t, c, "WP.MERGE", "new")
+	overloadtest.Shut(&r.gate)
+	for _, first := range []string{"WP.SYNC new ALL", "WP.SYNC new." + mark, "WP.STAMP new"} {
+		c.Expect(first, "-BUSY new sessions")
+	}
+	c.Expect("WP.STAMP "+begun, "*[$")
+	for _, later := range []string{"WP.PIN new", "WP.SYNC " + begun + "." + mark, "WP.PIN " + begun + " " + mark} {
+		c.Expect(later, "$")
 	}
 }
