@@ -58,15 +58,17 @@ func TestAMessagesIDNeedsThisClustersStamp(t *testing.T) {
 	theirs := token.MessageStamp{Cluster: token.ClusterOf(session) ^ 1, Time: now}.String()
 	const unstamped = "-BADID the message has no stamp from this cluster; upgrade its sender to stamp it with WP.STAMP"
 	for id, want := range map[string]string{
-		theirs + "." + ours + "+0": "$",
-		theirs + "+0":              unstamped,
-		ours[:len(ours)-1] + "+0":  unstamped,
-		"+0":                       unstamped,
-		fmt.Sprint(now, "-1+0"):    unstamped,
-		ours + "+1000":             "-ERR a message's ID is",
-		ours + "+-1":               "-ERR a message's ID is",
-		ours + "+":                 "-ERR a message's ID is",
-		ours:                       "-BADID",
+		theirs + "." + ours + "+0":      "$",
+		theirs + "+0":                   unstamped,
+		ours[:len(ours)-1] + "+0":       unstamped,
+		"+0":                            unstamped,
+		fmt.Sprint(now, "-1+0"):         unstamped,
+		fmt.Sprint(now, "+0@", session): unstamped,
+		fmt.Sprint(now, "+0:", now, "-1@", session): unstamped,
+		ours + "+1000": "-ERR a message's ID is",
+		ours + "+-1":   "-ERR a message's ID is",
+		ours + "+":     "-ERR a message's ID is",
+		ours:           "-BADID",
 	} {
 		c.Expect("WP.SET k v new ID "+id, want)
 		c.Expect("WP.ATOMIC new ID "+id+" SET a v DEL b", want)

@@ -338,3 +338,17 @@ func TestAMessageThatItsQueueTookLateUndoesNoLaterWrite(t *testing.T) {
 		h.reads("cancelled")
 	})
 }
+
+func TestAStampThatIsUsedAgainNeverLosesInSilence(t *testing.T) {
+	handle(t, func(h *handler) {
+		m, kept := h.stamped(), ""
+		for i := range 8 {
+			op := &node.Op{Kind: node.Set, Value: fmt.Append(nil, i)}
+			op.SetStep(m, 0)
+			if h.unjudged(op, token.Token{}); op.Err == nil {
+				h.token, kept = op.Token, fmt.Sprint(i)
+			}
+			h.reads(kept)
+		}
+	})
+}

@@ -77,9 +77,6 @@ func (n *entry) readVersions(op *Op) {
 	req := &op.request
 	req.Versions, req.Against, req.MaxValue = true, op.version, 1
 	req.OfMessage = op.FixedVersion
-	if op.ambiguous && op.Kind == Del { // it ends the fills that followed its other copies
-		req.Against.Rand &^= contentMask
-	}
 	n.startRound(op, wire.Fresh)
 }
 
@@ -96,16 +93,12 @@ func (op *Op) standing(found stamp.Version) standing {
 			return superseded
 		}
 		return open
-	case made && !op.ambiguous:
+	case made:
 		return repeated
-	case found == own, op.ambiguous && op.Kind == Del && mvcc.OfOneMessage(found, own) && !made:
-		return open
-	case known:
-		return superseded
-	case found.Time > own.Time, made, mvcc.OfOneMessage(found, own) && !op.ambiguous:
+	case found.Time > own.Time && !known:
 		return open
 	}
-	return superseded // by another message of the same time, which a hash may have put first
+	return superseded // or by a write of the same time, which a hash has put first
 }
 
 // settleByVersions reports whether what the read found has ended the Op.
