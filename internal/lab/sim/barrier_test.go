@@ -23,7 +23,7 @@ func TestASyncFindsAWriteThatItsOwnReplicaLacks(t *testing.T) {
 		sender, receiver := w.machines[0], w.machines[2]
 		out := w.openStream(sender)
 		for key := range w.keys {
-			sender.pipes[receiver.index].lag = 8 * ms
+			sender.pipes[receiver.index].lag = 200 * ms
 			w.set(sender, key, newSession())
 			w.shows(w.get(receiver, key, w.synced(receiver, out)), len(w.writes)-1)
 		}
