@@ -52,8 +52,6 @@ interface Write {
   step?: number;
   /** The places of writes that came before a message's, and were made after it. */
   losesTo?: number[];
-  /** Whether it has beaten a fill of another value, whose row may be newer. */
-  disputed?: boolean;
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -152,12 +150,12 @@ class Model implements Backend {
       case "WP.MGET": {
         const past = this.#afterReading(args.slice(0, -1), args.at(-1));
         const places = args.slice(0, -1).map((key) => this.#newest(String(key), past));
-        return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? this.#row(place, past) : this.#value(place)))];
+        return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? this.#row(place) : this.#value(place)))];
       }
       case "WP.LOAD": {
         const past = this.#afterReading([key], args[1]);
         const seen = this.#newest(key, past);
-        const value = this.#row(seen, past);
+        const value = this.#row(seen);
         const needsPrimary = (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
         const hit = value !== null && String(value).startsWith(String(option(args.slice(2), "PREFIX") ?? ""));
         return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from((needsPrimary ? "!" : "") + this.#ticket(key, seen))];
@@ -198,11 +196,10 @@ class Model implements Backend {
     return past | ((1n << BigInt(this.settled)) - 1n);
   }
 
-  /** A read-through call trusts no write that raced a fill, or has a revision that follows a higher one, or none. */
-  #row(place: number, past: bigint): Buffer | null {
+  /** A write with a revision is only a hint, which a read-through call loads again. */
+  #row(place: number): Buffer | null {
     const w = this.writes[place];
-    const outranked = w && w.revision >= 0 && this.#revisions(w.key, past, w.at).some((other) => other < 0 || other > w.revision);
-    return w?.madeAt && (w.disputed || outranked) ? null : this.#value(place);
+    return w?.madeAt && w.revision >= 0 ? null : this.#value(place);
   }
 
   /** Those of a key's visible writes from the minute before a time, and since. */
@@ -240,8 +237,6 @@ class Model implements Backend {
     if (dated && this.writes.some(isLater)) throw new WaypointError("STALE", "the key was written after the row was read");
     const last = this.#newest(fill.key, EVERY_WRITE);
     const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
-    const winner = this.writes[last];
-    if (lost && !dated && winner && !winner.value?.equals(fill.value!)) winner.disputed = true;
     const revision = dated && fill.revision === 0n ? -1n : fill.revision;
     return lost ? this.#tokenOf(past) : this.#write(token, { ...fill, revision, madeAt: 0 });
   }

@@ -120,8 +120,8 @@ inSession("the fake asks the primary when revisions leave a row in doubt", async
   cache.advance(61_000);
   await cache.set("overtaken", "new", { revision: 2 });
   for (const key of ["deleted", "set late"]) await cache.del(key);
-  for (const key of ["overtaken", "set late", "trusted"]) await cache.set(key, "set", { revision: 1 });
-  for (const [key, want] of Object.entries({ overtaken: "new", deleted: "new", "set late": "new", trusted: "set", "long ago": "old" })) {
+  for (const key of ["overtaken", "set late", "hinted"]) await cache.set(key, "set", { revision: 1 });
+  for (const [key, want] of Object.entries({ overtaken: "new", deleted: "new", "set late": "new", hinted: "new", "long ago": "old" })) {
     const row = await cache.getOrLoadRow(key, async (from) => (from === "primary" ? { value: "new", revision: 2 } : { value: "old", revision: 1 }));
     assert.deepEqual([row, await cache.get(key)].map(String), [want, want]);
   }
@@ -136,13 +136,16 @@ inSession("the fake warms no row over a delete from just before the row's date",
   assert.deepEqual((await cache.mget(["before", "during"])).map(String), ["row", "null"]);
 });
 
-test("the fake disputes a set that races a fill", () => new Session().run(async () => {
+inSession("the fake keeps a set that races a fill, and loads a row that was set with a revision once", async () => {
   const cache = new FakeClient({ ambient: true });
-  await cache.getOrLoad("fare", () => cache.set("fare", "old").then(() => "new"));
-  assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
-}));
+  await cache.getOrLoad("value", () => cache.set("value", "399").then(() => "480"));
+  assert.equal(String(await cache.getOrLoad("value", async () => "480")), "399");
+  await cache.set("hint", "old", { revision: 1 });
+  assert.equal(String(await cache.get("hint")), "old");
+  for (const value of ["new", "loaded twice"]) assert.equal(String(await cache.getOrLoadRow("hint", async () => ({ value, revision: 2 }))), "new");
+});
 
-test("the fake disputes a revision after a warmed row with none", () => new Session().run(async () => {
+test("the fake reloads a row that was set with a revision after a warmed row with none", () => new Session().run(async () => {
   const cache = new FakeClient({ ambient: true });
   await cache.warm([{ key: "fare", value: "new" }], { ageMs: 1 });
   await cache.set("fare", "old", { revision: 4 });
