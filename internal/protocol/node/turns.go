@@ -24,9 +24,9 @@ type turns struct {
 }
 
 // takeTurn reports whether a write may begin. One that may not keeps its time while it
-// waits, for as long as those ahead of it succeed.
+// waits, for as long as those ahead of it succeed. One that begins again keeps its turn.
 func (n *forwarding) takeTurn(op *Op) bool {
-	if op.Kind != Atomic || op.Plain {
+	if op.Kind != Atomic || op.Plain || op.atomic.hasTurn {
 		return true
 	}
 	for _, change := range op.atomic.changes {
@@ -43,12 +43,13 @@ func (n *forwarding) takeTurn(op *Op) bool {
 	for _, change := range op.atomic.changes {
 		n.turns.underWay[keyspace.Hash(change.Key)]++
 	}
+	op.atomic.hasTurn = true
 	return true
 }
 
 // endTurn takes an Op that is about to end.
 func (n *forwarding) endTurn(op *Op, err error) {
-	if len(n.turns.underWay) == 0 || op.Kind != Atomic || op.Plain || !op.started {
+	if op.Kind != Atomic || !op.atomic.hasTurn {
 		return
 	}
 	for _, change := range op.atomic.changes {

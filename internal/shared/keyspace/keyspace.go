@@ -4,6 +4,7 @@ package keyspace
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -16,6 +17,10 @@ const (
 	// MaxReadBytes bounds the values of one snapshot, which are copied whole.
 	MaxReadBytes = 64 << 20
 )
+
+// MaxRecordBytes bounds the value of any record that is stored, journalled or sent. The largest is
+// an atomic write's: it is accepted at up to MaxValueBytes, and dating it can then lengthen each TTL.
+const MaxRecordBytes = MaxValueBytes + MaxKeysPerGet*binary.MaxVarintLen64
 
 // Slots is the number of Redis Cluster slots.
 const Slots = 16384

@@ -49,7 +49,7 @@ const (
 
 // Size returns the bytes that a key and its record take when stored.
 func Size(key []byte, r *Record) int {
-	if len(key) > keyspace.MaxKeyBytes || len(r.Value) > keyspace.MaxValueBytes || len(r.History) > MaxHistoryBytes {
+	if len(key) > keyspace.MaxKeyBytes || len(r.Value) > keyspace.MaxRecordBytes || len(r.History) > MaxHistoryBytes {
 		panic("table: a key, value or history is above its limit")
 	}
 	size := headerBytes + len(key) + len(r.Value) + len(r.History)
