@@ -35,7 +35,7 @@ type arrival struct {
 	inHand, latest, unfinished uint32
 	// stalled is how long the input in hand has waited behind commands that timed
 	// out, and unreadStalled the same for what is in the socket.
-	stalled, unreadStalled time.Duration
+	stalled, unreadStalled timeouts
 	// overdue is how many bytes are left of those that had arrived after a pause, and counted
 	// the node's count of pauses then, or else zero.
 	overdue int
@@ -71,20 +71,30 @@ const briefWait = maxStall / 10
 // tooLate is a count of pauses that no node has.
 const tooLate = math.MaxUint32
 
+// timeouts is the time that some input has waited behind commands that timed out.
+type timeouts struct{ sum, longest time.Duration }
+
+func (t *timeouts) add(waited time.Duration) { t.sum, t.longest = t.sum+waited, max(t.longest, waited) }
+
+// tooLong reports whether the input's writes are refused outright. One timeout of any length is
+// not enough, so that a dead shard fails only its own commands. The writes behind it are then
+// refused only if their keys were written meanwhile; see writeOrder.queued.
+func (t *timeouts) tooLong() bool { return t.sum-t.longest+min(t.longest, maxStall/2) > maxStall }
+
 // stall notes that the connection's input has waited for a command that timed out.
 func (c *pipeline) stall(waited time.Duration) {
 	a := &c.arrival
-	a.stalled += waited
+	a.stalled.add(waited)
 	if waited > briefWait {
 		a.counted = 0
 	}
 	if !c.sock.Exhausted() {
-		a.unreadStalled += waited
+		a.unreadStalled.add(waited)
 	}
-	if a.stalled > maxStall {
+	if a.stalled.tooLong() {
 		a.inHand, a.latest = tooLate, tooLate
 	}
-	if a.unreadStalled > maxStall {
+	if a.unreadStalled.tooLong() {
 		a.unread.Store(tooLate)
 	}
 }
@@ -117,7 +127,7 @@ func (c *plainSession) endInput(used, left int) {
 	case a.counted != pauses:
 		a.counted, a.overdue = pauses, left+c.sock.Unread()
 	case a.overdue <= 0:
-		a.counted, a.unreadStalled = 0, 0
+		a.counted, a.unreadStalled = 0, timeouts{}
 		a.unread.Store(pauses)
 	}
 	if a.stood == 0 {
@@ -144,8 +154,8 @@ func (a *arrival) end(used, left int) {
 
 // renewArrival is for the connection's goroutine, while it handles input.
 func (c *pipeline) renewArrival() {
-	if pauses := c.server.pauses(); (pauses != c.arrival.unread.Load() || c.arrival.unreadStalled > 0) && c.sock.Exhausted() {
-		c.arrival.unreadStalled = 0
+	if pauses := c.server.pauses(); (pauses != c.arrival.unread.Load() || c.arrival.unreadStalled.sum > 0) && c.sock.Exhausted() {
+		c.arrival.unreadStalled = timeouts{}
 		c.arrival.unread.Store(pauses)
 	}
 }

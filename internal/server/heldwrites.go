@@ -89,6 +89,7 @@ func (c *plainSession) writeInTurn(outbid bool, unanswered []bool, refusal error
 		count, err := int64(0), refusal
 		if unanswered == nil || !slices.Contains(unanswered[first:end], true) {
 			count, err = c.write(&h.writes[i], outbid)
+			outbid = outbid && err == nil // after a timeout, the others look at their keys again
 		}
 		c.answerWrite(&h.writes[i], count, err)
 		c.ended(h.commands[i], 1, h.keys[first:end], c.lap())

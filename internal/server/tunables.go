@@ -11,8 +11,7 @@ import (
 // Safety margins. A promise rests on each of these, so none is a matter of speed alone.
 const (
 	// maxStall is how long input may wait behind commands that timed out, before its writes
-	// that have no ID are refused as too late; see arrival.go. It lets a pipeline outlast one
-	// timeout, so that a dead shard fails no others.
+	// that have no ID are refused as too late; see arrival.go.
 	maxStall = 100 * time.Millisecond
 )
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 type writeOrder struct {
 	// wroteUpTo covers the versions of the connection's plain writes.
 	wroteUpTo stamp.Time
-	// queued is how long its input may have waited behind plain reads, or a write that yielded.
+	// queued is how long its input may have waited behind plain reads, or a write that yielded or timed out.
 	queued time.Duration
 	// yielded says that it was such a write. That wait follows a stall, so it counts however short.
 	yielded bool
@@ -94,7 +95,7 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 			o.wroteUpTo, o.own, gap.before = max(o.wroteUpTo, at), append(o.own, at), min(gap.before, at)
 		}
 	}
-	if len(o.own) == from {
+	if len(o.own) == from || slices.ContainsFunc(step, (*request).timedOut) {
 		o.queued, o.sinceCount = o.queued+took, o.sinceCount+took
 	}
 	if slices.ContainsFunc(step, (*request).Yielded) {
@@ -105,6 +106,11 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	if len(o.own) > maxOwnVersions {
 		o.forgetOwn()
 	}
+}
+
+// timedOut leaves out a write that was refused for another's write of its key.
+func (r *request) timedOut() bool {
+	return errors.Is(r.Err, node.ErrTryAgain) && !r.Yielded() && !r.Overtaken()
 }
 
 func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != node.Outbid }
