@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -15,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/daemon"
 	"github.com/waypoint-cache/waypoint/internal/daemon/settings"
+	"github.com/waypoint-cache/waypoint/internal/observe/logsink"
 )
 
 type serveCmd struct {
@@ -50,16 +52,21 @@ func (c *serveCmd) check() error {
 }
 
 func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
+	outliveTheTerminal()
+	output := logsink.Start(os.Stderr)
+	defer output.Flush()
 	options := &slog.HandlerOptions{Level: c.LogLevel}
-	var logs slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	var logs slog.Handler = slog.NewTextHandler(output, options)
 	if c.LogFormat == "json" {
-		logs = slog.NewJSONHandler(os.Stderr, options)
+		logs = slog.NewJSONHandler(output, options)
 	}
 	hooks.Configured = daemon.TuneRuntime
 	log := slog.New(logs)
 	hooks.Abort = func(again bool) {
+		output.Flush()
 		if again && ctx.Err() == nil {
 			log.Error("the node stops", "error", startAgain())
+			output.Flush()
 		}
 		os.Exit(1)
 	}
@@ -67,8 +74,12 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 	if !errors.Is(err, control.ErrRestart) || ctx.Err() != nil {
 		return err
 	}
+	output.Flush()
 	return startAgain()
 }
+
+// outliveTheTerminal keeps a server running when its terminal, or the reader of its logs, goes away.
+func outliveTheTerminal() { signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) }
 
 // startAgain keeps the process's ID, so a restart needs nothing of a supervisor.
 func startAgain() error {
