@@ -29,6 +29,7 @@ const (
 	firstRelease  = "4eca8de"
 	secondRelease = "cd69611"
 	thirdRelease  = "7bc46f7"
+	fourthRelease = "6069996"
 )
 
 const (
@@ -46,7 +47,8 @@ type fixture struct {
 	// No other test uses them; see devtest.Port.
 	port int
 	// unproven marks journals that cannot show, on another boot, that they are
-	// complete. Their data must all be there, but their tokens may get LOST.
+	// complete. They wait for the operator. Their data must then all be there, but their
+	// tokens may get LOST.
 	unproven bool
 	// inPlace marks journals that are opened as on the machine that wrote them; see adoptWitnesses.
 	inPlace bool
@@ -60,6 +62,8 @@ var fixtures = []fixture{
 	{release: secondRelease, name: "killed-synced", port: 31100, signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
 	{release: thirdRelease, name: "stopped", port: 32100, signal: syscall.SIGTERM},
 	{release: thirdRelease, name: "killed", port: 28700, signal: syscall.SIGKILL, inPlace: true},
+	{release: fourthRelease, name: "stopped", port: 32200, signal: syscall.SIGTERM},
+	{release: fourthRelease, name: "killed", port: 28800, signal: syscall.SIGKILL, inPlace: true},
 }
 
 func (f fixture) path() string { return filepath.Join("testdata", f.release, f.name+".zip") }
@@ -101,7 +105,10 @@ func TestMakeFixtures(t *testing.T) {
 // its directory.
 func (f fixture) make(t *testing.T, binary string) string {
 	dir := t.TempDir()
-	regions := map[string]string{firstRelease: "--regions=2", secondRelease: "--regions=3", thirdRelease: "--regions=2"}[f.release]
+	regions := "--regions=2"
+	if f.release == secondRelease {
+		regions = "--regions=3"
+	}
 	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", f.port), "--"}
 	supervisor := exec.CommandContext(t.Context(), binary, append(args, f.flags...)...)
 	supervisor.Stderr = t.Output()

@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -51,7 +53,12 @@ func (f fixture) open(t *testing.T, binary, dir string) {
 	var expected []expectation
 	testutil.NoError(t, json.Unmarshal(text, &expected))
 
-	cluster := start(t, binary, dir)
+	var flags []string
+	if f.unproven {
+		awaitOperator(t, binary, dir)
+		flags = []string{"--only-killed"}
+	}
+	cluster := start(t, binary, dir, flags...)
 	f.checkAll(t, cluster, expected)
 	cluster.Stop()
 	testutil.NoError(t, cluster.Crashes())
@@ -76,7 +83,30 @@ func (f fixture) open(t *testing.T, binary, dir string) {
 	fixture{}.checkAll(t, cluster, expected)
 }
 
-func start(t *testing.T, binary, dir string) *dev.Cluster {
+// awaitOperator runs a cluster until a node says that it waits for the operator.
+func awaitOperator(t *testing.T, binary, dir string) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	defer cancel()
+	options := dev.Options{Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	starting.Go(func() {
+		if cluster, err := dev.Start(ctx, options); err == nil {
+			cluster.Stop()
+			t.Error("the cluster serves, though its journals may lack writes")
+		}
+	})
+	testutil.Eventually(t, "a group waits for the operator", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")) // the pattern is valid
+		return slices.ContainsFunc(logs, func(path string) bool {
+			log, err := os.ReadFile(path)
+			return err == nil && bytes.Contains(log, []byte("waits for the operator"))
+		})
+	})
+}
+
+func start(t *testing.T, binary, dir string, flags ...string) *dev.Cluster {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -89,7 +119,7 @@ func start(t *testing.T, binary, dir string) *dev.Cluster {
 		}
 	})
 	cluster, err := dev.Start(ctx, dev.Options{
-		Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(t), ServeArgs: flags, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	testutil.NoError(t, err)
 	t.Cleanup(func() {

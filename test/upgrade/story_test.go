@@ -34,7 +34,7 @@ type story struct {
 }
 
 func (s *story) tell(release string) {
-	second, third := release == secondRelease, release == thirdRelease
+	second, third := release == secondRelease, release == thirdRelease || release == fourthRelease
 	if s.connect(); second {
 		s.retireThirdRegion()
 		s.loseWest()

@@ -16,7 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
 )
 
-// The parts of the story that only the third release can be told.
+// The parts of the story that only the third release and later ones can be told.
 
 const (
 	// scopePrefix begins the keys that only the east keeps.
@@ -132,7 +132,7 @@ func adoptWitnesses(t *testing.T, dir string) {
 func TestTheThirdReleasesJournalsHoldWhatItAdded(t *testing.T) {
 	t.Parallel()
 	for _, f := range fixtures {
-		if f.release != thirdRelease {
+		if f.release != thirdRelease && f.release != fourthRelease {
 			continue
 		}
 		dir := t.TempDir()

@@ -41,6 +41,8 @@ type Replicas struct {
 	Waiting []keyspace.Shard `json:"waiting,omitempty"`
 	// Refounding lists those of them that the node is refounding, and that need at most the operator's word.
 	Refounding []keyspace.Shard `json:"refounding,omitempty"`
+	// Unwitnessed lists those of them that wait for witnesses, and would go on at that word.
+	Unwitnessed []keyspace.Shard `json:"unwitnessed,omitempty"`
 	// UsedBytes is the memory that they take, and MaxBytes the most that more
 	// replicas may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`
@@ -73,6 +75,9 @@ func Describe(replicas []replica.Status) Replicas {
 		}
 		if held.Unheard != 0 {
 			r.Unheard[held.Shard] = held.Unheard
+		}
+		if held.State == replica.AwaitsWitnesses {
+			r.Unwitnessed = append(r.Unwitnessed, held.Shard)
 		}
 		if held.Refounding {
 			r.Refounding = append(r.Refounding, held.Shard)

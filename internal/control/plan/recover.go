@@ -19,14 +19,25 @@ func Down(groups []topology.Group, nodes Nodes) (shards []int) {
 	return shards
 }
 
-// Recover gives up the absent holders of the groups that are down, and hands
+// Stricken returns those that are Down, unless they only wait for witnesses. Such a group has
+// its disks, and starts from them at the operator's word with no change of holders.
+func Stricken(groups []topology.Group, nodes Nodes) []int {
+	return slices.DeleteFunc(Down(groups, nodes), func(shard int) bool {
+		return slices.ContainsFunc(groups[shard][:], func(s topology.Replica) bool {
+			holder := nodes.byID[s.Holder.Node]
+			return holder.Health == Alive && slices.Contains(holder.Unwitnessed, keyspace.Shard(shard))
+		})
+	})
+}
+
+// Recover gives up the absent holders of the groups that are Stricken, and hands
 // their replicas outright to living nodes. Whatever only they held is lost.
 // Holders that are all back, but empty, get new Grants: that is how a group
 // tells a recovery from its first start.
 func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]topology.Group, Target, error) {
 	groups := slices.Clone(old)
 	p := &planner{Nodes: nodes, target: slices.Clone(target), load: target.Load()}
-	for _, shard := range Down(old, nodes) {
+	for _, shard := range Stricken(old, nodes) {
 		g := &groups[shard]
 		p.assign(shard, holders(*g).sorted())
 		allBack := !slices.ContainsFunc(g[:], func(s topology.Replica) bool { return nodes.byID[s.Holder.Node].Health != Alive })

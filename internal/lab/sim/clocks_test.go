@@ -70,6 +70,7 @@ func TestARestartedRegionMovesNoOthersTime(t *testing.T) {
 				w.runFor(2 * second)
 				startAll(west)
 				if w.runFor(c.late); c.cutOff {
+					w.endWait(west[0])
 					w.awaitReady()
 					w.set(west[0], 0, newSession())
 				}
@@ -103,6 +104,9 @@ func TestClocksSteppedWhileARegionIsDownAndCutOffMoveNoTime(t *testing.T) {
 						for i, pause := range []stamp.Time{2 * second, 5 * second, second} {
 							w.runFor(pause)
 							west[i].start()
+						}
+						if rebooted > 0 {
+							w.endWait(west[0])
 						}
 						w.awaitReady()
 						w.expectTime(0)
@@ -161,6 +165,7 @@ func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
 		stepClocks(west, 60*second)
 		west[0].trustsClock = true
 		startAll(west)
+		w.endWait(west[0])
 		w.awaitReady()
 		wrote := w.set(west[0], 0, newSession())
 		for range 30 {

@@ -24,6 +24,7 @@ func TestAReplicaThatResumesLateDoesNotDateARestore(t *testing.T) {
 				third.stop(ms)
 				w.restoreWhole(w.machines[:1])
 				startAll(w.machines[:2])
+				w.endWait(restored)
 				first := w.setSoon(restored, hold)
 				after := w.ask(w.issue(node.Op{Kind: node.Set}, hold, restored, first.session, nil))
 				w.runFor(second)

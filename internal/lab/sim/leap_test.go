@@ -17,6 +17,7 @@ func TestALateCopyUndoesNothingWhileRegionsDisagreeOnTheTime(t *testing.T) {
 		stepClocks(fast, 8*hour)
 		fast[0].trustsClock = true
 		startAll(fast)
+		w.endWait(fast[0])
 		w.awaitReady()
 		mendFast()
 		w.runFor(3 * second)

@@ -26,15 +26,6 @@ func expectFailure(t *testing.T, issue, known string, scenario Scenario, nodes [
 	}
 }
 
-func TestTwoOldDisksShowNoReplacedValueToANewSession(t *testing.T) {
-	expectFailure(t, "restored disks", "the replaced value", Disaster, []int{3}, asItIs, func(w *world) {
-		_, replaced := w.passOldDisksForPower()
-		if read := w.ask(&call{m: w.machines[0], keys: []int{fare, hold}, session: newSession()}); read.got[0] == replaced && read.got[1] >= 0 {
-			w.failf("a write is shown beside the replaced value")
-		}
-	})
-}
-
 // The copies may as well be backups, and the time one of a history that they lack.
 func TestATimeThatOnlyALostDiskShowedIsServedFromMovedDirectories(t *testing.T) {
 	expectFailure(t, "needless LOST", "needless LOST", Chaos, []int{3}, asItIs, func(w *world) {

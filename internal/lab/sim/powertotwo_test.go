@@ -43,7 +43,7 @@ func TestASurvivorsUnconfirmedWriteIsNoSignOfALoss(t *testing.T) {
 		w.submitSet(survivor, numberedKey(0))
 		w.runFor(second)
 		startAll(pair)
-		w.runFor(5 * second)
+		w.endWait(w.machines[0])
 		w.expectState(w.machines[0], replica.Active)
 		mend()
 		w.expectNothingDropped(wrote)
@@ -69,7 +69,7 @@ func TestSlowDisksThatLosePowerAreNoBackups(t *testing.T) {
 		}
 		w.cutPowerTo(pair)
 		startAll(pair)
-		w.runFor(5 * second)
+		w.endWait(pair[0])
 		w.expectState(pair[0], replica.Active)
 		mend()
 		w.expectNothingDropped(wrote)

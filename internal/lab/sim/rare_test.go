@@ -179,13 +179,17 @@ func TestAFillThatFollowsAnUnheardLossIsNotHidden(t *testing.T) {
 			missed := w.moment()
 			return w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, key, far, miss.session, &missed))
 		}
-		mend := w.isolateRegion(0)
+		away := w.regions[1][2:] // so the inquest cannot clear the group
+		stopAll(away)
 		w.runFor(second)
 		w.expect(nil, fillAt(0))
 		w.destroy(0, 0)
-		w.runUntil(w.now+recoverWithin, w.regions[0][0].ready)
+		w.awaitState(w.machines[0], replica.Active)
+		mend := w.isolateRegion(0)
+		w.runFor(second)
 		late := fillAt(1)
 		mend()
+		startAll(away)
 		w.awaitReady()
 		w.runFor(3 * second)
 		for _, m := range w.machines {

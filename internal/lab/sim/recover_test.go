@@ -19,8 +19,9 @@ func TestALossThatHidesValuesEndsItsWritersSession(t *testing.T) {
 			direct(t, Disaster, regions, twoShards, func(w *world) {
 				spared := w.machines[0]
 				w.runFor(second)
+				mend := func() {}
 				if len(regions) > 1 {
-					defer w.isolateRegion(1)()
+					mend = w.isolateRegion(1)
 					w.runFor(4 * second) // the links time out
 				}
 				writer := w.set(spared, sparedKey, w.set(spared, doomedKey, newSession()))
@@ -32,6 +33,12 @@ func TestALossThatHidesValuesEndsItsWritersSession(t *testing.T) {
 				w.giveUp(0, w.groups(0)[doomedKey], doomed)
 				startAll(doomed)
 				w.runFor(4 * second)
+				if len(regions) > 1 {
+					w.expectState(doomed[0], replica.AwaitsNodes)
+					mend()
+					w.awaitReady()
+					w.runFor(second)
+				}
 				w.expectState(doomed[0], replica.Active)
 				w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, spared, writer, nil)))
 				w.set(spared, sparedKey, newSession())
@@ -46,7 +53,8 @@ func TestALossHidesNothingThatWasWrittenWhileItsGroupWasDown(t *testing.T) {
 		east, west := w.regions[0], w.regions[1][0]
 		w.set(east[0], 0, newSession())
 		w.runFor(second)
-		mend := w.isolateRegion(0)
+		away := w.regions[1][2:] // so the inquest cannot clear the group
+		stopAll(away)
 		w.control.away = true
 		for _, m := range east {
 			m.stop(ms)
@@ -60,10 +68,12 @@ func TestALossHidesNothingThatWasWrittenWhileItsGroupWasDown(t *testing.T) {
 		w.set(west, 1, newSession())
 		w.runFor(second)
 		w.giveUp(0, w.groups(0)[0], nil)
-		w.runFor(2 * second)
-		w.expectState(east[0], replica.Active)
+		w.awaitState(east[0], replica.Active)
+		mend := w.isolateRegion(0)
+		w.runFor(second)
 		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, 2, west, newSession(), nil)))
 		mend()
+		startAll(away)
 		w.runFor(5 * second)
 		w.expectValues(w.machines, []int{oracle.Miss, w.lastWrite() - 1, w.lastWrite(), oracle.Miss})
 	})
@@ -77,7 +87,7 @@ func TestAGroupOutlivesTheGrantsOfARestoredMap(t *testing.T) {
 				east, groups := w.regions[0], slices.Clone(w.groups(0))
 				w.runFor(second)
 				backUp(east)
-				mend := w.isolateRegion(0)
+				mend := w.cutBetween(east, w.regions[1][2:])
 				mendPair := w.cutBetween(east[:1], east[2:])
 				w.restoreWhole(east)
 				for _, m := range east {

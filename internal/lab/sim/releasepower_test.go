@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -24,21 +25,52 @@ func (w *world) loseFirstReleasesPower() (other *machine, doomed []*machine) {
 	return other, doomed
 }
 
-// Its journals come up marked as copies; see wal.outlivedRelease.
-func TestALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue(t *testing.T) {
-	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
-		other, doomed := w.loseFirstReleasesPower()
-		markCopied(doomed)
-		w.restartDamaged(doomed)
-		w.shows(w.follow(other), oracle.Miss)
-	})
+// awaitOperatorOfUpgrade starts the group, which gives up no value by itself even in a cluster of one region.
+func (w *world) awaitOperatorOfUpgrade(doomed []*machine) {
+	w.control.away = true
+	startAll(doomed)
+	w.runFor(recoverWithin)
+	if w.expectState(doomed[0], replica.AwaitsOperator); !doomed[0].node.Status().Replicas[0].FirstRelease {
+		w.failf("status does not blame the first release")
+	}
 }
 
-// Files that have changed since the reboot get no such mark, and pass for those of a kill.
-func TestFilesOfTheFirstReleaseThatMovedAfterALossOfPowerShowNoReplacedValue(t *testing.T) {
-	expectFailure(t, "a loss of power under 4eca8de", "replaced: got w0", Disaster, []int{6}, twoShards, func(w *world) {
-		other, doomed := w.loseFirstReleasesPower()
+// Its journals come up marked as copies, unless the files have changed since the reboot; see wal.outlivedRelease.
+func TestALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue(t *testing.T) {
+	for name, marked := range map[string]bool{"in place": true, "in files that have moved": false} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+				other, doomed := w.loseFirstReleasesPower()
+				for _, m := range doomed {
+					m.disk.copied, m.onlyKilled = marked, marked // the mark overrules the operator
+				}
+				w.awaitOperatorOfUpgrade(doomed)
+				w.giveWord(0)
+				w.restartDamaged(doomed)
+				w.shows(w.follow(other), oracle.Miss)
+			})
+		})
+	}
+}
+
+func TestTheFirstReleaseKeepsItsValuesIfItWasOnlyKilled(t *testing.T) {
+	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+		other, doomed := w.machines[0], w.machines[3:]
+		w.runFor(second)
+		writer, wrote := w.set(doomed[0], doomedKey, newSession()), w.lastWrite()
+		stopAll(doomed)
+		w.runFor(second)
+		w.set(other, sparedKey, w.set(other, sparedKey, writer))
+		for _, m := range doomed {
+			m.asFirstRelease(func(*mvcc.Entry) {})
+			m.disk.whole = false
+		}
+		w.awaitOperatorOfUpgrade(doomed)
+		stopAll(doomed)
+		for _, m := range doomed {
+			m.onlyKilled = true
+		}
 		w.restartDamaged(doomed)
-		w.shows(w.follow(other), oracle.Miss)
+		w.shows(w.follow(other), wrote)
 	})
 }

@@ -98,6 +98,7 @@ func (w *world) restoreBehindACut(ran stamp.Time) (writes []*call, mend, mendThi
 	startAll(east[:2])
 	w.runFor(3 * second)
 	startAll(east)
+	w.endWait(east[0])
 	young := w.setSoon(east[0], cancelled)
 	w.runFor(second + w.between(0, second))
 	return []*call{kept, wrote, young}, mend, mendThird

@@ -25,6 +25,7 @@ func (w *world) restoreFullRegion() (peak int64) {
 	mend := w.isolateRegion(1)
 	w.restoreWhole(far)
 	startAll(far)
+	w.endWait(far[0])
 	w.awaitReady()
 	_, _ = w.setMany(far[0], keys, keyBytes+1, 0, 1)
 	w.runFor(second)

@@ -31,6 +31,9 @@ func TestOneWrongClockChangesNoOutageAfterAReboot(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 				stepClocks(w.machines[:1], c.before)
 				w.rebootWithTwoBack(c.after)
+				if !c.waits {
+					w.endWait(w.machines[0])
+				}
 				for _, m := range w.machines[:2] {
 					if status := m.node.Status(); status.Stranded != c.waits || status.Ready == c.waits {
 						w.failf("%v: ready %t, stranded %t", m, status.Ready, status.Stranded)
@@ -48,6 +51,7 @@ func TestATrustedClockSettlesWhatTwoDisagreeOn(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		w.machines[1].trustsClock = true
 		w.rebootWithTwoBack(-10 * second)
+		w.endWait(w.machines[0])
 		w.set(w.machines[0], 0, newSession())
 		startAll(w.machines[2:])
 		w.awaitReady()
@@ -68,6 +72,7 @@ func TestAClockThatARebootPutRightChangesNoOutage(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 				stepClocks(w.machines[:1], before)
 				w.rebootWithTwoBack(0)
+				w.endWait(w.machines[1])
 				w.expectTimeAt(w.machines[1])
 				startAll(w.machines[2:])
 			})
@@ -93,7 +98,8 @@ func TestATrustedClockGivesTheTimeBehindACut(t *testing.T) {
 				w.runFor(20 * second)
 				west[0].trustsClock = true
 				startAll(west)
-				w.runFor(8 * second)
+				w.endWait(west[0])
+				w.awaitReady()
 				for _, m := range west {
 					w.expectTimeAt(m)
 				}

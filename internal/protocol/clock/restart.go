@@ -56,7 +56,7 @@ func (c *Clock) breakTie(estimates []stamp.Time, lower, upper stamp.Time) (wall 
 	switch {
 	case !c.journalled || c.byBootClock() != stamp.Never:
 		return lower, false
-	case later-earlier <= stamp.Second || c.refuted(earlier):
+	case later-earlier <= maxDisagreement || c.refuted(earlier):
 		return upper, false
 	case c.trusted:
 		c.least = max(c.least, c.offset)

@@ -7,6 +7,9 @@ const (
 	// WaitForRegions is how long a starting node waits for other regions, which may be running.
 	// So a region that was in touch more recently has not begun a time of its own.
 	WaitForRegions = 3 * stamp.Second
+	// maxDisagreement is how far apart the only two clocks may be after a reboot, and still begin
+	// cluster time without a third. The slower one can lengthen TTLs by that much.
+	maxDisagreement = 250 * stamp.Millisecond
 )
 
 // Steering.

@@ -44,17 +44,6 @@ func (s *Replica) founding() bool {
 	return s.env.Map.Regions[s.home].Founding || s.env.Scopes.Founds(s.regions)
 }
 
-// heardOutsiders reports whether a ping has come from every region that does not hold the
-// shard. Those have no replica to ask, but their pings show whether this node's disk is old.
-func (s *Replica) heardOutsiders() bool {
-	for r := range s.env.Map.LiveIn(topology.Everywhere) {
-		if !s.regions.Has(r) && s.env.Restarts.Heard&(1<<r) == 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // doubtsView reports whether a snapshot's other parts may show a history of region r that
 // this shard lacks. They can if they are read in another region, which holds no replica of it.
 func (s *Replica) doubtsView(req *wire.Request, r stamp.Region) bool {

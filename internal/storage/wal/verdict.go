@@ -25,6 +25,16 @@ type Recovery struct {
 	Problem string
 }
 
+// Current reports whether Open found the journal Whole, and in the very files that were last
+// written in this boot and on this mount. Any other journal may be a snapshot of its volume.
+func (j *Journal) Current() bool { return j.proved }
+
+// endsAsWitnessed allows for a process that died after writing a batch, and before telling the witness.
+func (s *survey) endsAsWitnessed(t testimony) bool {
+	batches, reached := s.found[t.appended]
+	return reached && s.end.Batches-batches <= 1
+}
+
 // verdict weighs a finished survey against the witness.
 func (s *survey) verdict(t testimony) Recovery {
 	m := s.manifest
@@ -32,8 +42,7 @@ func (s *survey) verdict(t testimony) Recovery {
 	synced := m.AlwaysSynced && !m.Clean
 	reached := func(chain uint64) bool { _, ok := s.found[chain]; return ok }
 	behind := t.appended != noChain && !reached(t.appended) && (!synced || !reached(t.synced))
-	// A process may die after writing a batch and before telling the witness.
-	witnessed := reached(t.appended) && s.end.Batches-s.found[t.appended] <= 1
+	witnessed := s.endsAsWitnessed(t)
 	failed := m.Failed || t.appended == failedChain
 	standing := s.manifestErr == nil && m.LossAt == s.end.Chain
 

@@ -37,6 +37,7 @@ const (
 	fileWord            // names the file alone
 	copiedWord          // the chain at which the journal was last found to be a copy
 	bootWord            // names the boot alone; 7bc46f7 wrote none
+	unprovedWord        // the chain at which the journal was last found not Current; 6069996 wrote none
 	witnessWords
 
 	wordBytes    = 8
@@ -71,6 +72,8 @@ type testimony struct {
 	// journal ended when an earlier Open found that.
 	foreign  bool
 	copiedAt uint64
+	// unprovedAt is where it ended when an earlier Open found it not Current.
+	unprovedAt uint64
 }
 
 func word(b []byte, i int) uint64 { return binary.NativeEndian.Uint64(b[i*wordBytes:]) }
@@ -108,7 +111,7 @@ func (s setting) cacheWord(mount string) uint64 {
 // cacheLasted reports whether the witness that says b was written in the present life of the page cache.
 func (s setting) cacheLasted(b []byte) bool {
 	wrote := func(mount string) bool { return word(b, cacheWord) == s.cacheWord(mount) }
-	if len(b) < witnessBytes {
+	if len(b) < unprovedWord*wordBytes {
 		return wrote(s.released)
 	}
 	return slices.ContainsFunc(s.names, wrote) || s.marked && word(b, bootWord) == s.boot && word(b, fileWord) == s.fileWord()
@@ -130,6 +133,9 @@ func (m machine) hear(dir string) (t testimony, err error) {
 		return t, err
 	}
 	t.foreign, t.copiedAt = word(b, fileWord) != here.fileWord(), word(b, copiedWord)
+	if len(b) == witnessBytes {
+		t.unprovedAt = word(b, unprovedWord)
+	}
 	if here.cacheLasted(b) {
 		t.appended, t.synced = word(b, appendedWord), word(b, syncedWord)
 	}
@@ -152,7 +158,9 @@ func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
 	if err != nil {
 		return nil, err
 	}
-	words := [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, fileWord: here.fileWord(), copiedWord: t.copiedAt, bootWord: m.boot}
+	words := [witnessWords]uint64{
+		appendedWord: t.appended, syncedWord: t.synced, fileWord: here.fileWord(), copiedWord: t.copiedAt, bootWord: m.boot, unprovedWord: t.unprovedAt,
+	}
 	if n := len(here.names); n > 0 {
 		words[cacheWord] = here.cacheWord(here.names[n-1])
 	}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+// A group that cannot prove its history waits for its witnesses.
+//
+// Every committed write is on two replicas. So two disks that are provably as their processes
+// left them hold all of the group's history. Any other disk may be a snapshot, after which the
+// group went on. Only the third replica or another region could tell, so the group asks them
+// before it serves. No timer ends that wait. An operator's recovery does.
+
+// Witnesses are those whom a group has yet to hear from.
+type Witnesses struct {
+	// Nodes hold replicas of the group.
+	Nodes []topology.NodeID `json:"nodes,omitempty"`
+	// Regions has a bit for each other region of which no node has answered.
+	Regions uint8 `json:"regions,omitempty"`
+}
+
+// IsZero reports whether nobody is missing.
+func (w *Witnesses) IsZero() bool { return len(w.Nodes) == 0 && w.Regions == 0 }
+
+// Add takes in those of another group.
+func (w *Witnesses) Add(more Witnesses) {
+	nodes := slices.Concat(w.Nodes, more.Nodes)
+	slices.Sort(nodes)
+	w.Nodes, w.Regions = slices.Compact(nodes), w.Regions|more.Regions
+}
+
+// NoteUnproved says that the journal which was replayed may be older than the last one that the
+// node wrote. The replica remembers that, through further restarts, until it is active again.
+func (s *Replica) NoteUnproved() {
+	s.history.unproved, s.history.unsaved = true, true
+}
+
+// mostUnproved reports whether two or three of the group's disks are unproved.
+func (s *Replica) mostUnproved(a, b *answer) bool {
+	return a.Unproved && b.Unproved || s.history.unproved && (a.Unproved || b.Unproved)
+}
+
+// awaitsWitnesses reports whether a group without two proved disks must go on waiting.
+func (s *Replica) awaitsWitnesses() bool {
+	s.awaited = Witnesses{Nodes: s.silentHolders(), Regions: s.unheardRegions() | s.unheardOutsiders()}
+	if s.awaited.IsZero() || s.founding() {
+		return false
+	}
+	s.verdict = AwaitsWitnesses
+	return true
+}
+
+// silentHolders returns the peers that have not answered lately. A node that is only
+// about to take a replica over cannot answer for it.
+func (s *Replica) silentHolders() (nodes []topology.NodeID) {
+	group := s.env.Map.Group(s.home, s.shard)
+	for _, j := range s.others() {
+		if a, holder := s.heard(j), group[j].Holder.Node; a == nil || a.node != holder && !a.Complete {
+			nodes = append(nodes, holder)
+		}
+	}
+	return nodes
+}
+
+// unheardRegions has a bit for each other region that holds the shard, and has not answered lately.
+func (s *Replica) unheardRegions() (regions uint8) {
+	for r := range s.remotes {
+		heard := slices.ContainsFunc(s.answers, func(a answer) bool { return a.node.Region() == r && s.isRecentFar(&a) })
+		if !heard && s.env.Map.Group(r, s.shard) != (topology.Group{}) {
+			regions |= 1 << r
+		}
+	}
+	return regions
+}
+
+// unheardOutsiders has a bit for each region that does not hold the shard, and has sent no ping.
+// Those have no replica to ask, but their pings show whether this node's disk is old.
+func (s *Replica) unheardOutsiders() (regions uint8) {
+	for r := range s.env.Map.LiveIn(topology.Everywhere) {
+		if !s.regions.Has(r) && len(s.env.Map.Regions[r].Groups) > 0 {
+			regions |= 1 << r
+		}
+	}
+	return regions &^ s.env.Restarts.Heard
+}

@@ -1,0 +1,39 @@
+package wal
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+func TestOnlyTheSameFilesInTheSameBootAreCurrent(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop    func(*rig)
+		current bool
+	}{
+		"killed":                      {(*rig).kill, true},
+		"closed":                      {func(r *rig) { r.must(r.Close()) }, true},
+		"closed and rebooted":         {func(r *rig) { r.must(r.Close()); r.reboot() }, false},
+		"synced always, and rebooted": {func(r *rig) { r.must(r.SetAlwaysSynced(true)); r.must(r.Sync()); r.reboot() }, false},
+		"closed and copied": {func(r *rig) {
+			r.must(r.Close())
+			all := r.read(r.journal)
+			r.journal = filepath.Join(r.TempDir(), "journal")
+			r.restore(r.journal, all)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.add(2)
+			c.stop(r)
+			for range 2 { // the finding stands until the next batch, in which a node records it
+				if found := r.reopen(); !found.Whole || r.Current() != c.current {
+					t.Errorf("%+v, current: %t", found, r.Current())
+				}
+			}
+			r.add(1)
+			if r.reopen(); !r.Current() {
+				t.Error("it is not current after a further kill")
+			}
+		})
+	}
+}
