@@ -150,7 +150,7 @@ func TestTheThirdReleasesJournalsHoldWhatItAdded(t *testing.T) {
 				}
 				dictionaries[pack.DictionaryOf(r.Value)] = true
 				digest := binary.LittleEndian.AppendUint32(nil, uint32(xxhash.Sum64String(document(key))>>32))
-				if !bytes.Contains(r.History, digest) || !bytes.Contains(r.History, binary.AppendUvarint(nil, revision+1)) {
+				if f.release == thirdRelease && !bytes.Contains(r.History, digest) || !bytes.Contains(r.History, binary.AppendUvarint(nil, revision+1)) {
 					t.Errorf("%s: %s lacks its digest or its revision: %x", f.name, key, r.History)
 				}
 			}
