@@ -4,6 +4,8 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
@@ -41,4 +43,24 @@ func (r *rig) acceptLossInVain(region []node, silent string) {
 	if done || !strings.Contains(out, "waypoint region retire "+silent+" --gone") {
 		r.t.Fatalf("the recovery was not refused for %s:\n%s", silent, out)
 	}
+}
+
+// The files are as their processes left them, so only the operator's word can make this a loss.
+func TestADeclaredRestoreCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	r := start(t, 1, 3)
+	keys := names("hold", 40)
+	values := r.session(r.file.Nodes...).writeAndDepend(keys)
+	r.shownEverywhere(keys, values)
+	time.Sleep(time.Second) // or a write may depend on the last moments, and older values would go
+	r.dev.Stop()
+	r.pool.Close()
+	r.options.ServeArgs = append(r.options.ServeArgs, "--restored")
+	r.startAgain()
+	r.eventually("status reports a loss", func() bool {
+		status, _ := r.output("status", "--dir", r.dir)
+		return strings.Contains(status, "Data loss")
+	})
+	r.expected = []string{"LOST"} // for a session that begins before its node has heard
+	r.shownEverywhere(keys, values)
 }

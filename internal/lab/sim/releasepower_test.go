@@ -74,3 +74,24 @@ func TestTheFirstReleaseKeepsItsValuesIfItWasOnlyKilled(t *testing.T) {
 		w.shows(w.follow(other), wrote)
 	})
 }
+
+// The first release journalled a watermark only with each ceiling, and so not the reader's time.
+func TestTheLastReadersOfTheFirstReleaseOutliveTheUpgrade(t *testing.T) {
+	for ran := second; ran < second+replica.CeilingLead; ran += 100 * ms {
+		t.Run(ran.Duration().String(), func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				w.runFor(ran)
+				reader := w.get(w.machines[0], fare, newSession()).session
+				stopAll(w.machines)
+				for _, m := range w.machines {
+					m.asFirstRelease(func(*mvcc.Entry) {})
+				}
+				w.runFor(second)
+				startAll(w.machines)
+				w.awaitReady()
+				w.runFor(verdictWithin)
+				w.expect(nil, w.get(w.machines[0], fare, reader))
+			})
+		})
+	}
+}

@@ -107,3 +107,21 @@ func TestATrustedClockGivesTheTimeBehindACut(t *testing.T) {
 		})
 	}
 }
+
+// Hardware clocks keep only seconds through a reboot, so neither node can tell which is right.
+func TestASlightlySlowClockShortensNoReboot(t *testing.T) {
+	for name, before := range map[string]stamp.Time{"it was slow before": -800 * ms, "the reboot set it back": 0} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				stepClocks(w.machines[:1], before)
+				w.rebootWithTwoBack(-800 * ms)
+				if before == 0 && !w.machines[1].node.Status().Stranded {
+					w.failf("two clocks that disagree have not waited for the third")
+				}
+				startAll(w.machines[2:])
+				w.awaitReady()
+				w.expectTime(0)
+			})
+		})
+	}
+}

@@ -26,7 +26,7 @@ func (m *machine) asFirstRelease(change func(*mvcc.Entry)) {
 				m.w.failf("%v", err)
 			}
 			switch frame := frame.(type) {
-			case *wire.ClockOffsets, *wire.History:
+			case *wire.ClockOffsets, *wire.History, *wire.Watermarks, *wire.Witnessed:
 				continue
 			case *wire.Logged:
 				frame.Run.Encoded = nil
