@@ -116,10 +116,12 @@ func FuzzDamage(f *testing.F) {
 func damaged(seed uint64) error {
 	d := dice{rand.New(rand.NewPCG(seed, 1))}
 	damage := func(odds int) func([]byte) {
+		left := 2000 // nodes pass damaged news on as new, so damage without end would feed itself
 		return func(batch []byte) {
-			if d.IntN(odds) != 0 {
+			if left == 0 || d.IntN(odds) != 0 {
 				return
 			}
+			left--
 			at := &batch[d.IntN(len(batch))]
 			was := *at
 			if *at = pick(d, was+1, was-1, 0, byte(d.Uint32())); !wellFormed(batch) {
