@@ -16,7 +16,7 @@ A stream's header leaves before its sender has finished with the cache. The rece
 
 A poll cannot find a write that was destroyed, so the first version gave a miss where a token would have given `LOST`. A mark now names its era. We considered judging it shard by shard, as a token is. But that judgement uses the times of the destroyed writes, which a mark never had. So any later loss makes it `LOST`.
 
-A restore that no node detects, and no operator declares, begins no era. To a poll it equals a restart before which nothing was written, so a mark does not reveal it.
+That was not enough: 3 of 12,000 schedules gave wrong answers after a restore that no node detected, and so began no era. To a poll, that equals a restart before which nothing was written. So a restart from disks ends a mark too. The price is a needless `LOST` for a stream that outlives a sound restart of a whole group.
 
 ## Cost
 

@@ -83,6 +83,34 @@ func TestAMarkWhoseWriteWasDestroyedIsLost(t *testing.T) {
 	}
 }
 
+func TestAMarkWhoseWriteARestoreTookIsLost(t *testing.T) {
+	direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		restart := func(meanwhile func()) {
+			for _, m := range w.machines {
+				m.stop(ms)
+			}
+			meanwhile()
+			w.runFor(second)
+			for _, m := range w.machines {
+				m.start()
+			}
+			w.awaitReady()
+			w.runFor(second)
+		}
+		restart(func() { backUp(w.machines) })
+		out := w.openStream(w.machines[0])
+		(&handler{world: w}).do(&node.Op{Kind: node.Set, Value: []byte("late")}, nil)
+		restart(func() {
+			for _, m := range w.machines {
+				m.disk.batches = m.disk.backup
+			}
+		})
+		w.expect(node.ErrLost, w.ask(w.sync(w.machines[1], newSession(), out)))
+		w.synced(w.machines[1], w.openStream(w.machines[0]))
+	})
+}
+
 func TestOnlyACookiesMarkLapsesAndOnlyInAMinutesSilence(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		w.runFor(second)
