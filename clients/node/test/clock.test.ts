@@ -118,17 +118,11 @@ inSession("a client that was suspended asks the time before it writes", async (t
 for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as const) {
   inSession(`a write outlasts a suspension of ${aheadMs} ms that no local clock shows`, async (t) => {
     const fake = await Fake.start(t);
-    // Time stands still until the refusal, or a busy machine would seem silent and get a second copy.
-    const [monotonic, wall] = [performance.now(), Date.now()];
-    const [now, date] = [performance.now.bind(performance), Date.now];
-    let refused = () => false;
-    t.mock.method(performance, "now", () => (refused() ? now() : monotonic));
-    t.mock.method(Date, "now", () => (refused() ? date() : wall));
+    stopClocks(t);
     const client = await connect(t, fake);
-    refused = () => "BADID" in client.stats.failures;
     fake.aheadMs = aheadMs;
     await client.set("k", "v", { ttlMs });
-    assert.ok(refused());
+    assert.ok("BADID" in client.stats.failures);
     await fake.wantFreshId(client);
   });
 
