@@ -22,7 +22,7 @@ A dead region's history ends at a time that some shard has shown. After a second
 
 ## Cost
 
-A stricken shard refuses calls until the operator acts, where it used to answer misses. A region cannot be retired as gone while a third is merely out of reach.
+A stricken shard refuses every session that may depend on the missing writes until the operator acts, where it used to answer misses. On real processes, with four regions, a plain read in the scope's surviving region still got its old value during the wait, and a miss afterwards. A region cannot be retired as gone while a third is merely out of reach.
 
 ## What stays
 

@@ -31,6 +31,12 @@ func lossyRetirement(t *testing.T, sizes []int, adjust func(*plan), story func(*
 		}
 		waited.Store(true)
 		w.showsOrRefuses(survivors, resident, wrote, node.ErrTryAgain)
+		for range 20 { // the oracle judges what sessions that begin during the wait are shown
+			visitor := newSession()
+			for _, key := range w.Perm(len(w.keys)) {
+				visitor = w.get(pick(w.dice, survivors...), key, visitor).session
+			}
+		}
 
 		w.control.away = false
 		w.mayLoseEveryWrite()
