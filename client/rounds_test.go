@@ -115,6 +115,7 @@ func TestLoneCallerIsNeverHeld(t *testing.T) {
 		time.Sleep(4 * slowReply) // the crowd's last round ends
 		for _, lag := range []time.Duration{slowReply, quick} {
 			f.lagAll(lag)
+			time.Sleep(slowReply) // or a reply would arrive behind a slower PING's
 			for range 30 {
 				within(t, lag, get(ctx, c, "b"))
 			}

@@ -21,7 +21,7 @@ func refusalsAfterACopy(s *stage) {
 	for refusal, want := range map[string]string{
 		turnedAway: "!BUSY", "NOPERM": "!TRYAGAIN", "NOAUTH": "!TRYAGAIN", "ERR": "!TRYAGAIN", "BADTOKEN": "!TRYAGAIN", "OOM": "!TRYAGAIN",
 	} {
-	fromMessage.Headers = s.publish().headers
+		fromMessage.Headers = s.publish().headers
 		for _, write := range []step{s.set("k", "v"), s.del("k"), {Op: "atomic", Key: s.key("k"), Keys: []string{}}, fromMessage} {
 			var copies atomic.Int32
 			cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -317,26 +316,26 @@ func renewalAfterPauses(s *stage) {
 	s.want("ok", cache, s.setFor("k", "v", 20))
 }
 
+// The write's ID is made between the slow reply and the write's arrival, however long that takes.
 func slowClock(s *stage) {
-	const stall = time.Second
-	var stalled sync.Once
-	var lag atomic.Int64
+	const stall = 1500 * time.Millisecond
+	var answered time.Time
 	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
 		if words[0] == "WP.DEL" {
-			micros, _, _ := strings.Cut(words[len(words)-1], "-")
-			made, _ := strconv.ParseInt(micros, 10, 64)
-			lag.CompareAndSwap(0, int64(time.Since(time.UnixMicro(made))))
+			digits, _, _ := strings.Cut(words[len(words)-1], "-")
+			micros, _ := strconv.ParseInt(digits, 10, 64)
+			if made := time.UnixMicro(micros); answered.Sub(made) > stall/3 || time.Until(made) > stall/3 {
+				s.Errorf("the write's ID was %v old", time.Since(made))
+			}
 		}
 		reply := pass()
-		if words[0] == "TIME" {
-			stalled.Do(func() { time.Sleep(stall) })
+		if words[0] == "TIME" && answered.IsZero() {
+			time.Sleep(stall)
+			answered = time.Now()
 		}
 		return reply
 	})
 	s.want("ok", cache, s.del("k"))
-	if lag := time.Duration(lag.Load()); lag.Abs() > stall/3 {
-		s.Errorf("the write's ID was %v old", lag)
-	}
 }
 
 func refusals(s *stage) {
@@ -361,7 +360,9 @@ func refusals(s *stage) {
 				return pass()
 			}
 			reply := fmt.Appendf(nil, "-%s as the story has it\r\n", replies[0])
-			replies = replies[1:]
+			if len(replies) > 1 || c.want == "ok" { // every copy of a write gets its final refusal
+				replies = replies[1:]
+			}
 			return reply
 		})
 		s.want(c.want, cache, s.set("k", "v"))
