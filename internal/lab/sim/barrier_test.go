@@ -31,6 +31,22 @@ func TestASyncFindsAWriteThatItsOwnReplicaLacks(t *testing.T) {
 	})
 }
 
+func TestASyncGivesNoWriteThatTwoMachinesCanLose(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		m := w.machines[0]
+		defer w.cutBetween(w.machines[2:], w.machines)()
+		write := w.issue(node.Op{Kind: node.Set, ID: w.idAt(200 * ms)}, 0, m, newSession(), nil)
+		w.send(write, 0)
+		w.runFor(ms)
+		sync := w.sync(m, newSession(), w.openStream(m))
+		sync.succeeded = func() { w.requireSecure(sync, write.write) }
+		if w.made(sync).op.Token.Now < write.op.ID.Time {
+			w.failf("the sync did not meet the write")
+		}
+	})
+}
+
 func TestAFarSyncNeedsNoThirdRegionAndNoThirdReplica(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, twoShards, func(w *world) {
 		w.runFor(second)
