@@ -168,11 +168,15 @@ func (r *rig) eventually(what string, done func() bool) span {
 	r.t.Helper()
 	began := r.now()
 	s := span{began, began}
-	for ; !done(); began = r.now() {
+	tries := 1
+	for ; !done(); began, tries = r.now(), tries+1 {
 		if s.to = began; s.length() > patience {
 			r.t.Fatalf("%s: not after %v", what, patience)
 		}
 		time.Sleep(10 * time.Millisecond)
+	}
+	if tries > 1 {
+		r.t.Logf("%s: after %d tries", what, tries)
 	}
 	return s
 }
