@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"log"
 	"log/slog"
+	"os"
 
 	"github.com/waypoint-cache/waypoint/internal/daemon"
+	"github.com/waypoint-cache/waypoint/internal/observe/logsink"
 )
 
 type relayCmd struct{ daemon.RelayConfig }
@@ -14,5 +17,9 @@ func (*relayCmd) Help() string {
 }
 
 func (c *relayCmd) Run(ctx context.Context) error {
+	outliveTheTerminal()
+	output := logsink.Start(os.Stderr)
+	defer output.Flush()
+	log.SetOutput(output)
 	return daemon.RunRelay(ctx, c.RelayConfig, slog.Default())
 }
