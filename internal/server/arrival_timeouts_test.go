@@ -7,19 +7,19 @@ import (
 
 func TestInputOutlastsOneTimeoutOfAnyLengthButNotTwo(t *testing.T) {
 	for _, c := range []struct {
-		millis  []time.Duration
+		millis  []int
 		tooLong bool
 	}{
-		{[]time.Duration{88}, false},
-		{[]time.Duration{2, 105, 3}, false},
-		{[]time.Duration{5000}, false},
-		{[]time.Duration{30, 30, 30}, false},
-		{[]time.Duration{30, 30, 30, 30}, true},
-		{[]time.Duration{88, 88}, true},
+		{[]int{88}, false},
+		{[]int{2, 105, 3}, false},
+		{[]int{5000}, false},
+		{[]int{30, 30, 30}, false},
+		{[]int{30, 30, 30, 30}, true},
+		{[]int{88, 88}, true},
 	} {
 		var waits timeouts
 		for _, m := range c.millis {
-			waits.add(m * time.Millisecond)
+			waits.add(time.Duration(m) * time.Millisecond)
 		}
 		if waits.tooLong() != c.tooLong {
 			t.Errorf("after timeouts of %d ms, tooLong is %v", c.millis, !c.tooLong)

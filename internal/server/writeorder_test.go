@@ -129,3 +129,14 @@ func TestAnExpiryThatChangedNothingIsNoWriteOfTheConnections(t *testing.T) {
 		t.Errorf("its writes are at %v, and the first after a pause at %v", c.order.own, c.arrival.gap.before)
 	}
 }
+
+func TestAResentWriteIsANewOneUnlessItHasAnID(t *testing.T) {
+	r := start(t)
+	withID := fmt.Sprintf("WP.SET fare 399 new ID %d-00112233445566ff", r.replicaSet.Hosts[0].Now())
+	for _, c := range []struct{ write, reply, fare string }{{withID, "$A", "$455"}, {"SET fare 399", "+OK", "$399"}} {
+		r.dial().Expect(c.write, c.reply)
+		r.dial().Expect("SET fare 455", "+OK")
+		r.dial().Expect(c.write, c.reply)
+		r.dial().Expect("GET fare", c.fare)
+	}
+}

@@ -88,3 +88,49 @@ func TestAWriteThatWaitedInAStallUndoesNoChangeOfTTLFromJustAfterIt(t *testing.T
 		}
 	})
 }
+
+func TestOneOfTwoDeletesCountsAKeyThatWasSetInAStall(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		stalled, del := w.machines[0], node.Op{Kind: node.Del, Plain: true}
+		w.runFor(4 * second)
+		stalled.pause()
+		arrived := stalled.mono()
+		w.runFor(20 * ms)
+		first := w.must(w.machines[1], "fare", del)
+		stalled.resume()
+		set := w.do(stalled, "fare", node.Op{Kind: node.Set, Plain: true, ArrivedBy: arrived})
+		if set.Overtaken() {
+			set = w.must(stalled, "fare", node.Op{Kind: node.Set, Plain: true})
+		}
+		del.Token = set.Token
+		w.runFor(10 * ms)
+		if set.Err != nil || !first.Results[0].Found && !w.must(stalled, "fare", del).Results[0].Found {
+			w.failf("neither delete counted the fare, whose set gave %v", set.Err)
+		}
+	})
+}
+
+// A write without an ID whose client has given up is concurrent with that client's later ones.
+func TestAnAbandonedWriteLandsEverywhereOrNowhere(t *testing.T) {
+	for name, through := range map[string]int{"the same node": 0, "another node": 1} {
+		t.Run("beside a later one through "+name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				later := func() {
+					w.machines[through].submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{fareKey}, Value: []byte("455"), Done: func(*node.Op) {}})
+					w.runFor(ms / 10)
+				}
+				for range 10 {
+					fare, err := w.afterAStall(node.Op{Kind: node.Set, Plain: true}, func() {}, later)
+					if fare != "455" && (fare != "399" || err != nil) {
+						w.failf("the fare is %q, and the late write gave %v", fare, err)
+					}
+					for _, m := range w.machines {
+						if got := w.must(m, "fare", node.Op{Kind: node.Get}).Results[0].Value; string(got) != fare {
+							w.failf("nodes give both %q and %q", fare, got)
+						}
+					}
+				}
+			})
+		})
+	}
+}

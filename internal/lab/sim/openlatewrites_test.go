@@ -27,21 +27,6 @@ func TestAnExtensionJustBeforeTheDeadlineRevivesNoKeyInAnotherRegion(t *testing.
 	})
 }
 
-// The later write has yet to reach the stalled node when that looks for one.
-func TestAWriteThatWaitedInAStallUndoesNoLaterOneThatIsUnderWay(t *testing.T) {
-	expectFailure(t, "an abandoned write", `the fare is "399"`, Chaos, []int{3}, asItIs, func(w *world) {
-		later := func() {
-			w.machines[1].submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{fareKey}, Value: []byte("455"), Done: func(*node.Op) {}})
-			w.runFor(ms / 10)
-		}
-		for range 40 {
-			if fare, _ := w.afterAStall(node.Op{Kind: node.Set, Plain: true}, func() {}, later); fare != "455" {
-				w.failf("the fare is %q", fare)
-			}
-		}
-	})
-}
-
 func TestASetThatWaitedInAStallIsNotRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		lead  stamp.Time

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -45,20 +43,6 @@ func (n *entry) needsGuard(op *Op) bool {
 	return s != nil || op.Queued != 0 || op.Gap.Ago != 0
 }
 
-// mayUndo reports whether a round has found a write that the Op's client may have made
-// after giving up on it, and that the Op would still beat.
-func (n *entry) mayUndo(op *Op) bool {
-	if y := op.yielding; y != nil {
-		return slices.ContainsFunc(op.Results, func(r Result) bool {
-			return op.anothersSince(&r, y.after) && !n.hides(op, r.outline)
-		})
-	}
-	s, arrived := n.stallOf(op)
-	return s != nil && !n.datedByArrival(op) && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return op.anothersSince(&r, arrived+leastPatience+s.toClock) && !n.gaveSinceStall(r.Version)
-	})
-}
-
 // gaveSinceStall reports whether this node chose a version after its last stall. Such writes do
 // not count against those that waited in it, or only the first of each key would be made.
 func (n *entry) gaveSinceStall(v stamp.Version) bool {
@@ -70,22 +54,14 @@ func (n *entry) gaveSinceStall(v stamp.Version) bool {
 // highest version will not do: that may be invisible yet, or never commit. Readers of the
 // write's other keys learn of the record's version only by a stamp, so it must not lead.
 func (n *entry) hides(op *Op, shown *mvcc.Record) bool {
-	return shown != nil && shown.Version.Time > op.yielding.at+1 && (len(op.Keys) == 1 || shown.Version.Time <= n.env.Now)
+	return shown != nil && op.mayLieBelow(shown.Flags&mvcc.Dead != 0) &&
+		shown.Version.Time > op.yielding.at+1 && (len(op.Keys) == 1 || shown.Version.Time <= n.env.Now)
 }
 
 // endYield makes a write depend on what hides it, so that no view has it without that.
 func (n *entry) endYield(op *Op) {
 	op.Token.Saw(&op.past, op.now)
 	op.Results[0].Found = op.yielding.found
-}
-
-// mayUndoRetiming is mayUndo for a change of TTL. A write of one key that is hidden undoes none.
-func (n *entry) mayUndoRetiming(op *Op) bool {
-	if y := op.yielding; y != nil {
-		return (len(op.Keys) > 1 || !n.hides(op, op.Results[0].outline)) && op.retimedSince(y.after, nil)
-	}
-	s, arrived := n.stallOf(op)
-	return s != nil && op.retimedSince(arrived+leastPatience+s.toClock, n.gaveSinceStall)
 }
 
 // yielding is what a write keeps from a first round that found one which it may undo.

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -16,46 +14,6 @@ import (
 // write of those keys counts against it.
 
 var errSuperseded = fmt.Errorf("%w a key has a write from after the message was sent; no value was changed now, though an earlier delivery may have", ErrStale)
-
-var errOvertaken = fmt.Errorf("%w a key was written while this write waited; nothing was written", ErrTryAgain)
-
-// overtaken reports whether the first round of a plain write has found one that was made while
-// it waited. That may be its own client's, which has given up on it.
-func (n *entry) overtaken(op *Op) bool {
-	came, toClock := op.since+op.Waited, n.env.Now-n.env.Mono
-	if op.Queued != 0 && slices.ContainsFunc(op.Results, func(r Result) bool { return op.anothersSince(&r, came-op.Queued+toClock) }) {
-		return true
-	}
-	if op.Queued != 0 && op.retimedSince(came-op.Queued+toClock, nil) {
-		return true
-	}
-	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return r.Version.Time > max(op.Gap.After, n.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before && !op.owns(r.Version.Time)
-	})
-}
-
-// guardedSince returns a time before all those from which another's write may count against the Op.
-func (n *entry) guardedSince(op *Op) stamp.Time {
-	came := op.since + op.Waited
-	since := min(came-op.Queued, n.pauses.before(came-op.Gap.Ago), n.env.Mono-n.waited(op))
-	return since + n.env.Now - n.env.Mono - leastPatience
-}
-
-// Overtaken reports whether a write was refused since its key was written while it waited.
-func (op *Op) Overtaken() bool { return errors.Is(op.Err, errOvertaken) }
-
-// anothersSince reports whether a key was written after a time, and not by the Op's connection.
-func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
-	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !op.owns(r.Version.Time)
-}
-
-// retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
-// undoes none: the key is gone in either order. Excused, unless nil, tells which do not count.
-func (op *Op) retimedSince(since stamp.Time, excused func(stamp.Version) bool) bool {
-	return op.Kind != Del && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return op.anothersSince(&Result{Version: r.retimed}, since) && (excused == nil || !excused(r.retimed))
-	})
-}
 
 // standing is how a write compares with what its keys hold. That of several is the highest.
 type standing uint8

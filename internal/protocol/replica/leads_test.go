@@ -35,7 +35,7 @@ func TestATombstoneOnDiskPassesForNoWriteOfAnotherKey(t *testing.T) {
 		t.Fatal("nothing moved to disk")
 	}
 	for key, want := range map[string]stamp.Time{"seat": start - ms, "fare": start + 1} {
-		if got, _ := s.highestVersion(keyspace.Hash([]byte(key)), []byte(key), start-ms); got.Time != want {
+		if got, _, _ := s.highestVersion(keyspace.Hash([]byte(key)), []byte(key), start-ms); got.Time != want {
 			t.Errorf("a write of the %s must beat %d, not %d", key, got.Time, want)
 		}
 	}
