@@ -75,7 +75,7 @@ func (b *batch) addKeyless(values int, name string, args ...string) {
 // readMark asks for the region's mark, so that opening a stream never waits for it.
 func (c *Client) readMark(ctx context.Context) {
 	r, err := c.ask(ctx, "WP.PIN", token.New)
-	if Retryable(err) && c.mark.Load() == nil {
+	if Retryable(err) {
 		signal(c.stale)
 	} else if err == nil && !c.routes.Load().isAbroad(r.from) {
 		c.noteMark(r.head)

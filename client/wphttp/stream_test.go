@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,6 +37,33 @@ func (f fares) want(ctx context.Context, fare string) {
 	f.t.Helper()
 	if got, _, err := f.Get(ctx, "fare"); string(got) != fare || err != nil {
 		f.t.Errorf("got %q and %v, want %q", got, err, fare)
+	}
+}
+
+func TestAStreamsWritesComeBackThroughEveryLayer(t *testing.T) {
+	for name, layer := range layers {
+		for protocol, http2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
+			t.Run(name+"/"+protocol, func(t *testing.T) {
+				cache, ctx := newFares(t)
+				begun := make(chan struct{})
+				server := httptest.NewUnstartedServer(layer(t, carry(func(w http.ResponseWriter, r *http.Request) {
+					_ = http.NewResponseController(w).Flush()
+					<-begun
+					cache.set(r.Context(), "399")
+				})))
+				server.EnableHTTP2 = http2
+				server.StartTLS()
+				defer server.Close()
+				request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil))
+				response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
+				cache.want(ctx, "")
+				close(begun)
+				testutil.NoError(t, err)
+				defer response.Body.Close()
+				testutil.Must(io.ReadAll(response.Body))
+				cache.want(ctx, "399")
+			})
+		}
 	}
 }
 

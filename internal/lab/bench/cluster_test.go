@@ -61,11 +61,13 @@ func TestOnRealServers(t *testing.T) {
 		t.Fatal(err)
 	}
 	dial := func() driver.Driver { return &driver.Waypoint{Timeout: cfg.Timeout} }
-	record, err := Run(t.Context(), crowded, Target{
-		Dial: func() (driver.Driver, error) { return dial(), nil }, DialNearest: dial, Line: driver.Access{}.Line, Cluster: c.File(), Path: path,
-	}, io.Discard)
-	if err != nil {
-		t.Fatal(err)
+	target := Target{Dial: func() (driver.Driver, error) { return dial(), nil }, DialNearest: dial, Line: driver.Access{}.Line, Cluster: c.File(), Path: path}
+	record := testutil.Must(Run(t.Context(), crowded, target, io.Discard))
+	for s := record.Summary(); s.Err() == nil && s.Crowd.Moved == 0 && crowded.Duration < 30*time.Second; s = record.Summary() {
+		t.Logf("a run of %v ended before the wiped node had started", crowded.Duration)
+		testutil.NoError(t, c.WaitReady(t.Context(), "us-west-2"))
+		crowded.Duration *= 2
+		record = testutil.Must(Run(t.Context(), crowded, target, io.Discard))
 	}
 	if s := record.Summary(); s.Err() != nil || s.Crowd.Moved != 100 || s.Crowd.Read.Count != 100*readsAfterMoving || s.Crowd.FirstMove < 1 {
 		t.Errorf("want a crowd moved onto the wiped node:\n%s", s.Text(true))
@@ -73,15 +75,17 @@ func TestOnRealServers(t *testing.T) {
 
 	// A case has time for one call on each connection, which a busy machine may refuse for the last one's backlog.
 	small := wide.Config{Keys: 100, Duration: 10 * time.Millisecond, Only: regexp.MustCompile(` (1|10)x100B (1|10|64) `)}
-	testutil.Eventually(t, "every case of one run has a call that succeeds", func() bool {
+	succeeded := map[string]bool{}
+	testutil.Eventually(t, "every case has had a call that succeeded", func() bool {
 		cases, refused := 0, false
 		err := wide.Run(t.Context(), small, c.Node("us-east-1").Addr, driver.Access{}, func(r wide.Result) {
 			if cases++; r.Latency.Count > 0 {
+				succeeded[r.Case] = true
 				return
 			}
 			if regexp.MustCompile(`^TIMEOUT|^TRYAGAIN|i/o timeout$`).MatchString(r.FirstError) {
 				t.Log(r)
-				refused = true
+				refused = refused || !succeeded[r.Case]
 			} else {
 				t.Errorf("no call succeeded: %v", r)
 			}
