@@ -10,10 +10,6 @@ import (
 const (
 	// standbyLag is how long servers remember a revision, and so how far a standby may lag.
 	standbyLag = 60 * stamp.Second
-	// lookBack is how long before a dated row a change counts against it, since clocks disagree.
-	lookBack = 250 * time.Millisecond
-	// clockDoubt is a little over that.
-	clockDoubt = 300 * time.Millisecond
 	// idLife is how long after its time servers take an ID.
 	idLife = time.Minute
 	// maxIDLead is the most that an ID is dated ahead. Servers allow 250 ms.
@@ -216,7 +212,7 @@ const (
 	renewEvery = 150 * time.Millisecond
 
 	// Warm keeps warmBatches in flight, each of up to warmRows or warmBytes.
-	warmBatches, warmRows, warmBytes = 16, maxPooledCalls, 256 << 10
+	warmBatches, warmRows, warmBytes = 4, maxPooledCalls, 256 << 10
 )
 
 // The clock, and write IDs.

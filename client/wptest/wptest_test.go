@@ -71,19 +71,6 @@ func TestFillLosesToAWriteThatItsMissDidNotSee(t *testing.T) {
 	want(reader, t, cache, "alone", "row")
 }
 
-func TestWarmedRowExpiresAtItsDeadline(t *testing.T) {
-	cache, ctx := wptest.New(t), begin(t)
-	rows := func(yield func(client.Row, error) bool) {
-		yield(client.Row{Key: "hold", Value: []byte("12A"), Expires: time.Now().Add(time.Hour)}, nil)
-	}
-	if _, err := cache.Warm(ctx, rows, client.WarmOptions{Age: time.Second}); err != nil {
-		t.Fatal(err)
-	}
-	want(ctx, t, cache, "hold", "12A")
-	cache.Advance(time.Hour)
-	want(ctx, t, cache, "hold", "")
-}
-
 func TestRedeliveryUndoesNothing(t *testing.T) {
 	cache, sent, message := wptest.New(t), time.Now(), client.MapCarrier{}
 	if err := cache.Inject(begin(t), message); err != nil {
@@ -150,29 +137,6 @@ func TestThePrimaryIsAskedWhenRevisionsLeaveARowInDoubt(t *testing.T) {
 	}
 }
 
-func TestNoRowIsWarmedOverADeleteInThePause(t *testing.T) {
-	cache, ctx, other, deleted := wptest.New(t), begin(t), begin(t), make(chan error, 1)
-	rows := func(yield func(client.Row, error) bool) {
-		_ = yield(client.Row{Key: "before", Value: []byte("row")}, nil) && yield(client.Row{Key: "during", Value: []byte("row")}, <-deleted)
-	}
-	errBefore := cache.Del(ctx, "before")
-	called := time.Now()
-	time.AfterFunc(100*time.Millisecond, func() { deleted <- cache.Del(other, "during") })
-	if _, err := cache.Warm(ctx, rows, client.WarmOptions{From: client.Primary}); err != nil || errBefore != nil {
-		t.Fatal(err, errBefore)
-	}
-	skipIfStalled(t, called)
-	cache.Settle()
-	want(ctx, t, cache, "before", "row")
-	want(ctx, t, cache, "during", "")
-}
-
-func skipIfStalled(t *testing.T, called time.Time) {
-	if time.Since(called) > 380*time.Millisecond {
-		t.Skip("the machine stalled, so the delete may have come before the call")
-	}
-}
-
 func wantRow(t *testing.T, got []byte, err error, value string) {
 	t.Helper()
 	if err != nil {
@@ -193,26 +157,4 @@ func TestARacingLoadReplacesASetRowAndNoSet(t *testing.T) {
 		got, err := cache.GetOrLoad(ctx, kept, 0, func(context.Context) ([]byte, error) { return []byte("loaded"), nil })
 		wantRow(t, got, errors.Join(errFirst, err), kept)
 	}
-}
-
-func TestNoRowIsWarmedOverItsOwnSessionsDeleteInThePause(t *testing.T) {
-	cache, ctx, deleted := wptest.New(t), begin(t), make(chan error, 1)
-	rows := func(yield func(client.Row, error) bool) {
-		yield(client.Row{Key: "fare", Value: []byte("row")}, <-deleted)
-	}
-	called := time.Now()
-	time.AfterFunc(100*time.Millisecond, func() { deleted <- cache.Del(ctx, "fare") })
-	_, errWarm := cache.Warm(ctx, rows, client.WarmOptions{From: client.Primary})
-	skipIfStalled(t, called)
-	got, _, err := cache.Get(ctx, "fare")
-	wantRow(t, got, errors.Join(errWarm, err), "")
-}
-
-func TestARevisionAfterAWarmedRowWithNoneIsDisputed(t *testing.T) {
-	cache, ctx := wptest.New(t), begin(t)
-	rows := func(yield func(client.Row, error) bool) { yield(client.Row{Key: "fare", Value: []byte("new")}, nil) }
-	_, errWarm := cache.Warm(ctx, rows, client.WarmOptions{Age: time.Second})
-	errSet := cache.SetRow(ctx, "fare", []byte("old"), 0, 4)
-	got, err := cache.GetOrLoad(ctx, "fare", 0, func(context.Context) ([]byte, error) { return []byte("new"), nil })
-	wantRow(t, got, errors.Join(errWarm, errSet, err), "new")
 }

@@ -10,10 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -47,8 +47,7 @@ type step struct {
 	//	page    reads Keys through, each in the group that follows a "@" in its name; its loader posts the missing keys
 	//	        to URL/any or URL/primary, and gets a line "key value revision" for each row
 	//	fallbacks  gives the client's count of them
-	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped".
-	//	        If Value is "primary" it says that the rows are current, and otherwise nothing of their age
+	//	warm    fills Keys, in Group if set, with what URL/primary gives for each batch; its result is "cached/skipped"
 	//	spread  sets each of Keys to its own name and Value, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
 	//	consume runs Steps in the session of a message with these Headers, and gives their results
@@ -219,7 +218,7 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	case "fallbacks":
 		return fmt.Sprint(cache.Stats().Fallbacks), nil
 	case "warm":
-		done, err := cache.Warm(ctx, s.rows(ctx), client.WarmOptions{TTL: ttl, From: map[string]client.Source{"primary": client.Primary}[s.Value]})
+		done, err := cache.Warm(ctx, slices.Values(s.Keys), client.WarmOptions{TTL: ttl, Group: s.Group}, s.warmRows)
 		return fmt.Sprint(done.Cached, "/", done.Skipped), err
 	case "load":
 		value, err := cache.GetOrLoad(ctx, s.Key, ttl, func(ctx context.Context) ([]byte, error) {
@@ -319,17 +318,6 @@ func (s step) loadRow(ctx context.Context, from client.Source) (value []byte, re
 		_, err = fmt.Sscan(string(body), &value, &revision)
 	}
 	return value, revision, err
-}
-
-func (s step) rows(ctx context.Context) iter.Seq2[client.Row, error] {
-	return func(yield func(client.Row, error) bool) {
-		value, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL, "")
-		for _, key := range s.Keys {
-			if !yield(client.Row{Key: key, Value: value, Group: s.Group}, err) {
-				return
-			}
-		}
-	}
 }
 
 var carrying = &http.Client{Transport: wphttp.Transport{}}

@@ -44,37 +44,6 @@ func groupIsInvalidated(s *stage) {
 	s.want("ok new", s.east, s.del("b"), s.row("b", other, "old 1", "new 2"))
 }
 
-func warmingLoses(s *stage) {
-	set, updater := s.another("us-east-1")
-	warm := s.load("", func() string { set("0", "new"); return "warm" })
-	warm.Op, warm.Value = "warm", "primary"
-	for i := range 1000 {
-		warm.Keys = append(warm.Keys, s.key(strconv.Itoa(i)))
-	}
-	// A fill that reaches a replica before that write does is counted as cached, and then loses.
-	_, counts, token := s.post("/run", []string{s.token}, encode(s.east, s.del("1"), warm))
-	if counts != "ok 999/1" && counts != "ok 1000/0" {
-		s.Fatalf("got %q", counts)
-	}
-	s.token = token + "." + updater.Export()
-	s.want("new,warm,warm", s.west, s.mget("0", "1", "999"))
-
-	group, east := s.key("group"), s.cluster.Client("us-east-1")
-	warm = s.load("", func() string { return "warm" })
-	warm.Op, warm.Group, warm.Keys = "warm", group, []string{s.key("a")}
-	s.want("1/0 warm", s.east, warm, s.row("a", group, "loaded 1", "loaded 1"))
-	warm.URL = s.load("", func() string {
-		if err := east.Invalidate(client.WithSession(s.Context(), updater), group); err != nil {
-			s.Error(err)
-		}
-		return "old"
-	}).URL
-	warm.Keys = []string{s.key("b")}
-	s.post("/run", []string{s.token}, encode(s.east, warm))
-	s.token += "." + updater.Export()
-	s.want("new new", s.west, s.row("a", group, "old 1", "new 2"), s.row("b", group, "old 1", "new 2"))
-}
-
 func loadIsShared(s *stage) {
 	var loads atomic.Int32
 	load := s.load("k", func() string { loads.Add(1); time.Sleep(100 * time.Millisecond); return "row" })
@@ -178,30 +147,6 @@ func (s *stage) keyApartFrom(other, name string) string {
 		name += "+"
 	}
 	return name
-}
-
-func warmingFromAStandby(s *stage) {
-	group := s.key("group")
-	s.want("ok ok", s.east, step{Op: "invalidate", Group: group}, s.del("deleted"))
-	time.Sleep(400 * time.Millisecond) // longer than clocks may differ
-	warm := s.load("", func() string { return "old" })
-	warm.Op, warm.Keys = "warm", []string{s.key("deleted"), s.key("untouched")}
-	s.want("1/1 nil,old", s.east, warm, s.mget("deleted", "untouched"))
-	warm.Group, warm.Keys = group, []string{s.key("a")}
-	s.want("0/1 new", s.east, warm, s.row("a", group, "old 1", "new 1"))
-
-	// A reader may begin a group's generation, which invalidates nothing.
-	warm.Group, warm.Keys = s.key("read"), []string{s.key("c")}
-	s.want("new 1/0 old", s.east, s.row("b", warm.Group, "old 1", "new 1"), warm, s.row("c", warm.Group, "loaded 1", "loaded 1"))
-}
-
-func warmingAgain(s *stage) {
-	group := s.key("group")
-	for _, value := range []string{"old", "new"} {
-		warm := s.load("", func() string { return value })
-		warm.Op, warm.Value, warm.Group, warm.Keys = "warm", "primary", group, []string{s.key("a")}
-		s.want("1/0 "+value+" ok", s.east, warm, s.row("a", group, "loaded 1", "loaded 1"), step{Op: "invalidate", Group: group})
-	}
 }
 
 func readOnlyUser(s *stage) {

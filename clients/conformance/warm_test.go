@@ -3,49 +3,89 @@
 package conformance
 
 import (
-	"fmt"
+	"context"
+	"io"
+	"net/http"
 	"strconv"
-	"sync/atomic"
+	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
-	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-// The first pull comes at least 300 ms after the call, and servers look back 250 ms from a row's date.
-// So a date within 50 ms of the pull would let a delete that followed the call go unseen. That holds
-// though the session has met a fast clock.
-func warmingDatesRowsByItsCall(s *stage) {
-	var pulled, dated atomic.Int64
-	number := func(text string) int64 { return testutil.Must(strconv.ParseInt(text, 10, 64)) }
-	cache := s.relayWith(s.east[0], func(words []string) bool {
-		if words[0] == "WP.FILL" {
-			dated.Store(number(words[4][1:]))
-		}
-		return true
-	})
-	conn := resptest.Dial(s, s.east[0])
-	now := func() int64 {
-		parts := conn.Do("TIME").Elems
-		return number(string(parts[0].Text))*1e6 + number(string(parts[1].Text))
+func (s step) warmRows(ctx context.Context, from client.Source, keys []string) (map[string]client.Loaded, error) {
+	value, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL+sourcePaths[from], "")
+	rows := map[string]client.Loaded{}
+	for _, key := range keys {
+		rows[key] = client.Loaded{Value: value}
 	}
-	warm := s.load("", func() string { pulled.Store(now()); return "row" })
-	warm.Op, warm.Value, warm.Keys = "warm", "primary", []string{s.key("fare")}
-	s.want("nil", cache, s.get("fare"))
-	fast := conn.Do("WP.SET", s.key("seat"), "12A", s.token, "ID", fmt.Sprintf("%d-%016x", now()+200_000, 1))
-	if fast.Err() == nil {
+	return rows, err
+}
+
+func (s *stage) warm(group string, loader func() string, keys ...string) step {
+	warm := s.load("", loader)
+	warm.Op, warm.Group, warm.Keys = "warm", group, s.mget(keys...).Keys
+	return warm
+}
+
+func warmingLoses(s *stage) {
+	set, updater := s.another("us-east-1")
+	var keys []string
+	for i := range 1000 {
+		keys = append(keys, strconv.Itoa(i))
+	}
+	s.want("ok 1000/0", s.east, s.del("1"), s.warm("", sync.OnceValue(func() string { set("0", "new"); return "warm" }), keys...))
+	s.token += "." + updater.Export()
+	s.want("new,warm,warm", s.west, s.mget("0", "1", "999"))
+
+	group, east := s.key("group"), s.cluster.Client("us-east-1")
+	s.want("1/0 warm", s.east, s.warm(group, func() string { return "warm" }, "a"), s.row("a", group, "loaded 1", "loaded 1"))
+	s.want("1/0", s.east, s.warm(group, func() string {
+		if err := east.Invalidate(client.WithSession(s.Context(), updater), group); err != nil {
+			s.Error(err)
+		}
+		return "old"
+	}, "b"))
+	s.token += "." + updater.Export()
+	s.want("new new", s.west, s.row("a", group, "old 1", "new 2"), s.row("b", group, "old 1", "new 2"))
+}
+
+func warmingReadsThePrimary(s *stage) {
+	warm := s.warm("", nil, "fare")
+	warm.URL = serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }))
+	s.want("1/0 /primary", s.east, warm, s.get("fare"))
+}
+
+// The session has met a fast clock, and the delete is dated long before the call.
+func warmingNeedsNoClocks(s *stage) {
+	conn := resptest.Dial(s, s.east[0])
+	s.want("nil", s.east, s.get("fare"))
+	if fast := conn.Do("WP.SET", s.key("seat"), "12A", s.token, "ID", rawresp.NewID(200*time.Millisecond)); fast.Err() == nil {
 		s.token = string(fast.Text)
 	}
-	s.want("1/0", cache, warm)
-	if early := time.Duration(pulled.Load()-dated.Load()) * time.Microsecond; early < 40*time.Millisecond || early > time.Minute {
-		s.Errorf("the row is dated %v before its pull", early)
-	}
+	deleted := make(chan string, 1)
+	s.want("1/0", s.east, s.warm("", func() string {
+		deleted <- string(conn.Do("WP.DEL", s.key("fare"), "new", "ID", rawresp.NewID(-10*time.Second)).Text)
+		return "old"
+	}, "fare"))
+	s.token += "." + <-deleted
+	s.want("nil", s.west, s.get("fare"))
 }
 
 func warmingWithNoRevision(s *stage) {
-	warm := s.load("", func() string { return "new" })
-	warm.Op, warm.Value, warm.Keys, warm.TTLMs = "warm", "primary", []string{s.key("fare")}, 1000
+	warm := s.warm("", func() string { return "new" }, "fare")
+	warm.TTLMs = 1000
 	s.want("1/0", s.east, warm)
 	time.Sleep(1100 * time.Millisecond)
 	s.want("new", s.east, s.row("fare", "", "old 1", "new 2"))
+}
+
+func warmingAgain(s *stage) {
+	group := s.key("group")
+	for _, value := range []string{"old", "new"} {
+		warm := s.warm(group, func() string { return value }, "a")
+		s.want("1/0 "+value+" ok", s.east, warm, s.row("a", group, "loaded 1", "loaded 1"), step{Op: "invalidate", Group: group})
+	}
 }

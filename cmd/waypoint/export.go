@@ -11,7 +11,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
@@ -24,8 +23,8 @@ type sourceFlags struct {
 	Match string `default:"*" placeholder:"GLOB" help:"Read only the server's keys that match, and the keys of their groups."`
 }
 
-func (f sourceFlags) fromRedis(ctx context.Context, now transfer.Clock, sink transfer.Sink) error {
-	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, now, sink, printWarning)
+func (f sourceFlags) source() transfer.Source {
+	return transfer.Source{URL: f.From, Password: os.Getenv("REDISCLI_AUTH"), Match: f.Match, Warn: printWarning}
 }
 
 func printWarning(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning) }
@@ -64,7 +63,7 @@ func whole(err error) bool {
 
 func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 	writer, progress, rows := jsonrows.NewWriter(output), newProgress(time.Now()), 0
-	readErr := c.read(ctx, writer.Begin, func(page []client.Row) error {
+	readErr := c.read(ctx, writer.Begin, func(page []transfer.Row) error {
 		for i := range page {
 			if err := writer.Write(&page[i]); err != nil {
 				return err
@@ -92,7 +91,7 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 		if err := begin(time.Now()); err != nil {
 			return err
 		}
-		return c.fromRedis(ctx, nil, sink)
+		return transfer.FromRedis(ctx, c.source(), sink)
 	}
 	opts, m, r, err := c.clientOptions(ctx, c.Region)
 	if err != nil {
@@ -121,8 +120,18 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 		return err
 	}
 	opts.Check = func(ctx context.Context, id topology.NodeID) error { return showsDate(ctx, asker, m, id, date) }
-	if hasHoles(&survey.Survey{Map: m, Reports: reports}, m.Regions[r]) {
+	if hasHoles(reports) {
 		opts.Uneven, opts.Warn = m.Regions[r].Nodes, printWarning
 	}
 	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
+}
+
+// hasHoles reports whether the replicas of a region may differ in the values that they have kept.
+func hasHoles(reports nodeReports) bool {
+	for _, report := range reports {
+		if report != nil && (report.Evicts || report.Holes) {
+			return true
+		}
+	}
+	return false
 }

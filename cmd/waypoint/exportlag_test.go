@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
@@ -52,7 +51,7 @@ func TestAnExportReadsNoNodeThatIsBehindItsDate(t *testing.T) {
 		}
 		return showsDate(ctx, asker, m, id, date)
 	}
-	testutil.NoError(t, transfer.FromWaypoint(t.Context(), east, m, "*", func([]client.Row) error { return nil }))
+	testutil.NoError(t, transfer.FromWaypoint(t.Context(), east, m, "*", func([]transfer.Row) error { return nil }))
 	if stats := string(resptest.Dial(t, behind.Addr).Do("INFO", "commandstats").Text); strings.Contains(stats, "cmdstat_scan") {
 		t.Errorf("the node that is behind was read:\n%s", stats)
 	}

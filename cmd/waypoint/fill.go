@@ -4,103 +4,81 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
+	"os/exec"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 type fillCmd struct {
-	clusterFlags
-	Region string         `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
-	TTL    time.Duration  `help:"How long each value lives (default: for ever)."`
-	Age    *time.Duration `help:"How far the rows may be behind the primary database as this starts (default: as far as a standby may be, so that rows which changed in the last minute are skipped)."`
-
-	ReplaceEvicted bool `help:"Write in a region that evicts, as when it is cut off, although rows may then replace values that only other regions still have."`
+	Query []string `arg:"" optional:"" help:"After --, a command that reads keys, one on each line, and prints their rows from the primary database."`
+	loadFlags
+	TTL time.Duration `help:"How long each value lives (default: for ever)."`
+	// Age has no effect, since piped rows may be of any age.
+	Age time.Duration `hidden:""`
 }
 
 func (*fillCmd) Help() string {
-	return `Each line of the standard input is {"key": "fare:1", "value": "399"}, and may have "rev" and "group". ` +
-		`A value that is not a string is stored as JSON. A row is skipped if its key was written, or its group invalidated, ` +
-		`after the rows were read. They must be under a minute old as it starts, and may take any time to load.`
+	return `A row is a line such as {"key": "fare:1", "value": "399"}, and may have "rev" and "group". A value that is not a string is stored as JSON.
+
+With a query, each line of the standard input names a key, as {"key": "fare:1"}, and its "group" if it has one. ` +
+		`The query is run for up to 10,000 missing keys at a time, and must answer within a minute. This is safe in any cluster.
+
+Without one, the standard input has the rows. They are taken only for keys that have never been written, ` +
+		`so a cluster that has forgotten any key refuses them, unless you give --overwrite.`
 }
 
-// defaultAge allows for a query that begins just before this command does.
-const defaultAge = 5 * time.Second
+func (c *fillCmd) Validate() error {
+	switch {
+	case c.TTL < 0:
+		return fmt.Errorf("--ttl is negative (%v)", c.TTL)
+	case c.Overwrite && len(c.Query) > 0:
+		return errors.New("--overwrite is for piped rows; a query needs none")
+	}
+	return nil
+}
 
 func (c *fillCmd) Run(ctx context.Context) error {
-	started := time.Now()
-	age, err := c.age()
-	if err != nil {
-		return err
+	if len(c.Query) == 0 {
+		return c.loadRows(ctx, jsonrows.Read(os.Stdin), c.TTL, `pipe in the keys and let this command run the query, as in "waypoint fill -- QUERY"`)
 	}
-	region := c.Region
-	if !c.ReplaceEvicted {
-		if region, _, err = c.regionToLoad(ctx, region); errors.Is(err, errEvicts) {
-			return fmt.Errorf("%w, or accept that with --replace-evicted", err)
-		} else if err != nil {
-			return err
-		}
-	}
-	return c.load(ctx, region, func(cache *client.Client, _ transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
-		opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: progress}
-		if c.Age == nil && opts.Age < time.Minute { // older rows are refused
-			opts.Age, opts.From = 0, client.AnyCopy
-		}
-		return cache.Warm(client.WithSession(ctx, client.NewSession()), jsonrows.Read(os.Stdin), opts)
+	return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error {
+		loader.TTL = c.TTL
+		return loader.Fill(ctx, jsonrows.ReadKeys(os.Stdin), func(ctx context.Context, keys []string) iter.Seq2[transfer.Row, error] {
+			return transfer.Rows(func(sink transfer.Sink) error { return c.runQuery(ctx, keys, sink) })
+		})
 	})
 }
 
-// load runs a bulk fill of a region, while the cluster retains deletes, and shows its progress.
-func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, transfer.Region, func(client.Warmed)) (client.Warmed, error)) error {
-	progress := newProgress(time.Now())
-	opts, _, _, err := f.clientOptions(ctx, region)
+func (c *fillCmd) runQuery(ctx context.Context, keys []string, sink transfer.Sink) error {
+	if i := slices.IndexFunc(keys, func(key string) bool { return strings.Contains(key, "\n") }); i >= 0 {
+		return fmt.Errorf("the key %.100q cannot be given to the query, since it has a line break", keys[i])
+	}
+	query := exec.CommandContext(ctx, c.Query[0], c.Query[1:]...)
+	query.Stdin, query.Stderr = strings.NewReader(strings.Join(keys, "\n")+"\n"), os.Stderr
+	output, err := query.StdoutPipe()
 	if err == nil {
-		err = opts.NoStrangers(ctx)
+		err = query.Start()
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("the query: %w", err)
 	}
-	cache, err := client.Dial(ctx, opts.Options)
-	if err != nil {
-		return err
+	for row, err := range jsonrows.Read(output) {
+		if err == nil {
+			err = sink([]transfer.Row{row})
+		}
+		if err != nil {
+			_, _, _ = output.Close(), query.Process.Kill(), query.Wait() // they would only report that it was stopped
+			return fmt.Errorf("the query's output: %w", err)
+		}
 	}
-	defer cache.Close()
-	stop := transfer.RetainDeletes(ctx, opts)
-	defer stop()
-	done, err := fill(cache, opts, func(done client.Warmed) { progress.show(warmed(done)) })
-	fmt.Println(progress.line(warmed(done)))
-	if errors.Is(err, client.ErrBadID) {
-		return fmt.Errorf("the remaining rows could undo deletes that servers have forgotten, since they were a minute old "+
-			"at the start, a shard lost writes under a minute before, or this command was out of touch for a minute; run it again: %w", err)
+	if err := query.Wait(); err != nil {
+		return fmt.Errorf("the query: %w", err)
 	}
-	if err != nil {
-		return err
-	}
-	return opts.NoStrangers(ctx) // one may have come meanwhile
-}
-
-func (c *fillCmd) age() (time.Duration, error) {
-	if c.Age != nil && *c.Age < 0 {
-		return 0, fmt.Errorf("--age is negative (%v)", *c.Age)
-	}
-	if c.Age != nil {
-		return *c.Age, nil
-	}
-	input, err := os.Stdin.Stat()
-	if err != nil || !input.Mode().IsRegular() {
-		return defaultAge, err
-	}
-	return defaultAge + max(time.Since(input.ModTime()), 0), nil
-}
-
-// warmed returns how many rows were dealt with, and what became of them.
-func warmed(done client.Warmed) (rows int, text string) {
-	text = fmt.Sprintf("%d cached, %d skipped as outdated", done.Cached, done.Skipped)
-	if done.Expired > 0 {
-		text += fmt.Sprintf(", %d expired", done.Expired)
-	}
-	return done.Cached + done.Skipped + done.Expired, text
+	return nil
 }

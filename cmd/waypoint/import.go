@@ -5,26 +5,29 @@ import (
 	"errors"
 	"os"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
+	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
-	clusterFlags
-	Region      string `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
-	UndoDeletes bool   `help:"Load an export that is over 45 s old into a cluster that has keys, or import while a region is out of touch, although that brings back what was deleted, expired, evicted or invalidated."`
+	loadFlags
+	UndoDeletes bool `hidden:""`
 	sourceFlags
 }
 
 func (*importCmd) Help() string {
-	return `Each key keeps its deadline. An import replaces no value, and undoes no delete that is made while it runs, ` +
-		`however long that is. Servers forget earlier deletes, so an export that began over 45 s ago loads only into a cluster with no keys, ` +
-		`or with --undo-deletes.`
+	return `Each key keeps its deadline, and no value is replaced. A file's rows are taken only for keys that have never been written, ` +
+		`so restore into a new cluster. One that has forgotten any key refuses the file, unless you give --overwrite. ` +
+		`--from works in any cluster, while clients write to the old cache and then to this one.`
 }
 
 func (c *importCmd) Validate() error {
 	switch {
+	case c.UndoDeletes:
+		return errors.New("--undo-deletes is gone; import into a new cluster with no flag, or give --overwrite, which replaces values too")
+	case c.From != "" && c.Overwrite:
+		return errors.New("--overwrite is for files; --from needs none")
 	case c.From != "" && c.File != "":
 		return errors.New("give a file or --from, not both")
 	case c.From == "" && c.Match != "*":
@@ -34,6 +37,9 @@ func (c *importCmd) Validate() error {
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
+	if c.From != "" {
+		return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error { return loader.Migrate(ctx, c.source()) })
+	}
 	input := os.Stdin
 	if c.File != "" {
 		file, err := os.Open(c.File)
@@ -43,26 +49,5 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
-	region, s, err := c.regionToLoad(ctx, c.Region)
-	if err != nil {
-		return err
-	}
-	others, err := c.regionsToAsk(ctx, s, region)
-	if err != nil {
-		return err
-	}
-	return c.load(ctx, region, func(cache *client.Client, opts transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
-		if err := c.awaitRegions(ctx, opts); err != nil {
-			return client.Warmed{}, err
-		}
-		rows := c.admitted(ctx, opts, input)
-		if c.From != "" {
-			now, err := transfer.ClusterClock(ctx, opts)
-			if err != nil {
-				return client.Warmed{}, err
-			}
-			rows = transfer.Rows(func(sink transfer.Sink) error { return c.fromRedis(ctx, now, sink) })
-		}
-		return transfer.Import(ctx, cache, rows, others, progress)
-	})
+	return c.loadRows(ctx, jsonrows.ReadExport(input), 0, "import into a new cluster")
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 // slowImport is an import into us-east, which waits for its rows while time leaps.
@@ -111,16 +113,20 @@ func TestALongImportLosesToDeletesThroughRestarts(t *testing.T) {
 	}
 }
 
+// forget makes time leap, and waits until the cluster has purged some tombstone.
+func (s *slowImport) forget(ahead time.Duration) {
+	s.leap(ahead)
+	flags := loadFlags{clusterFlags: clusterFlags{Dir: s.cluster.Dir()}}
+	testutil.Eventually(s.t, "a tombstone is purged", func() bool { return errors.Is(flags.remembersAll(s.t.Context()), transfer.ErrForgotten) })
+}
+
 func TestTheLeaseOfADeadImportLapses(t *testing.T) {
 	t.Parallel()
 	s := startSlowImport(t, 1)
-	c, fill := s.dial("us-east-1"), fmt.Sprint("WP.FILL k v new @", time.Now().Add(-30*time.Second).UnixMicro())
+	s.dial("us-east-1").Expect("DEL hold", ":0")
 	if err := s.cmd.Process.Kill(); err != nil {
 		t.Fatal(err)
 	}
 	_ = s.cmd.Wait() // it reports the signal
-	s.leap(40 * time.Second)
-	c.Expect(fill, "$")
-	s.leap(65 * time.Second)
-	c.Expect(fill, "-BADID the row was read too long ago")
+	s.forget(130 * time.Second)
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
@@ -19,7 +19,7 @@ func regionOf(t *testing.T, cluster *devtest.Cluster, name string) transfer.Regi
 	return region
 }
 
-func TestAnExportLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
+func TestATransferLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
 	t.Parallel()
 	const keys = 300
 	s := &slowImport{t: t, cluster: devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true})}
@@ -36,9 +36,17 @@ func TestAnExportLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
 	testutil.Eventually(t, "the fares are set", func() bool { return conn.Do(set...).Err() == nil })
 	for i, stranger := range []string{s.cluster.Node("us-west-1").Addr, other.Node("us-east-1").Addr, other.Node("us-west-1").Addr} {
 		east.Addrs[0] = stranger
-		testutil.Eventually(t, "only another cluster refuses a load", func() bool { return (east.NoStrangers(t.Context()) == nil) == (i == 0) })
+		loader := testutil.Must(transfer.NewLoader(t.Context(), east))
+		testutil.NoError(t, loader.Import(t.Context(), func(yield func(transfer.Row, error) bool) {
+			for j := 0; j < keys && yield(transfer.Row{Key: fmt.Sprint("seat:", i, ":", j)}, nil); {
+				j++
+			}
+		}))
+		if loader.Close(); resptest.Dial(t, stranger).Do("DBSIZE").Int != 0 {
+			t.Errorf("an import gave rows to %s", stranger)
+		}
 		got := map[string]bool{}
-		err := transfer.FromWaypoint(t.Context(), east, m, "*", func(page []client.Row) error {
+		err := transfer.FromWaypoint(t.Context(), east, m, "fare:*", func(page []transfer.Row) error {
 			for _, row := range page {
 				got[row.Key] = true
 			}
@@ -48,24 +56,4 @@ func TestAnExportLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
 			t.Errorf("beside %s, the export has %d keys of %d: %v", stranger, len(got), keys, err)
 		}
 	}
-}
-
-// Rows may land in a region that evicts, if one of its nodes has taken over a dead node's address.
-func TestAnImportAsksEvenTheWritingRegionIfAnotherEvicts(t *testing.T) {
-	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true})
-	wantOutput(t, "west:", "scope", "add", "west:", "us-west", "--dir", cluster.Dir())
-	c := &importCmd{clusterFlags: clusterFlags{Dir: cluster.Dir()}, Region: "us-east"}
-	east := regionOf(t, cluster, "us-east")
-	testutil.Eventually(t, "us-east is asked about the keys that it keeps, and then only us-west's three replicas", func() bool {
-		_, s, err := c.regionToLoad(t.Context(), c.Region)
-		if err != nil {
-			return false
-		}
-		for id, report := range s.Reports {
-			report.Evicts = id.Region() != east.Number
-		}
-		asked, err := c.regionsToAsk(t.Context(), s, c.Region)
-		return err == nil && len(asked) == 4 && asked[0].Number == east.Number && !asked[0].Skips("fare") && asked[0].Skips("west:fare")
-	})
 }

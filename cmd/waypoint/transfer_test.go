@@ -75,9 +75,13 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 	c := resptest.Dial(t, first.Node("us-east-1").Addr)
 	c.Expect("SET changed new", "+OK")
 	c.Expect("DEL deleted", ":0")
+	for _, n := range first.File().Nodes {
+		at := resptest.Dial(t, n.Addr)
+		testutil.Eventually(t, "a new session sees the delete", func() bool { return strings.Contains(resptest.Text(at.Do("WP.LOAD", "deleted", "new")), "$!") })
+	}
 	began := time.Now()
 	out, err := waypoint(t, "import", "--dir", first.Dir(), "--from", url)
-	if err == nil || !strings.Contains(out, "5007 cached, 2 skipped") || !strings.Contains(out, `1 keys were left out, such as "basket"`) {
+	if err == nil || !strings.Contains(out, "5008 cached, 1 skipped") || !strings.Contains(out, `1 keys were left out, such as "basket"`) {
 		t.Fatalf("error %v:\n%s", err, out)
 	}
 	// Valkey gives a TTL, which counts from before it was asked for.
@@ -101,7 +105,7 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 	} {
 		writeFreshExport(t, file, text)
 		wantFailure(t, want, "import", "--dir", second.Dir(), file)
-		wantFailure(t, want, "import", "--undo-deletes", "--dir", second.Dir(), file)
+		wantFailure(t, want, "import", "--overwrite", "--dir", second.Dir(), file)
 	}
 }
 

@@ -38,7 +38,7 @@ func TestAbsenceCancelsRacingFillsAndNoWrite(t *testing.T) {
 	expectAfterToken(t, c, "WP.GET set "+set+"."+fill("set", "", missed, "ABSENT"), "*[$new]")
 
 	missed = miss(t, c, "bad new")
-	for _, refusal := range []string{fill("bad", "v", missed, "ABSENT"), fill("bad", "", missed, "ABSENT", "REV", "1"), fill("bad", "", "new @1", "ABSENT")} {
+	for _, refusal := range []string{fill("bad", "v", missed, "ABSENT"), fill("bad", "", missed, "ABSENT", "REV", "1")} {
 		if !strings.Contains(refusal, "ABSENT takes") {
 			t.Errorf("got %q", refusal)
 		}

@@ -30,11 +30,6 @@ func byKeysAndLease(user *access.User, cmd *command, args [][]byte) error {
 	return authorizeUse(user, cmd.keys(args), true, asksForLease(args[3:]))
 }
 
-// byKeysAndPrefix counts PREFIX as a read, since the reply tells whether the value begins so.
-func byKeysAndPrefix(user *access.User, cmd *command, args [][]byte) error {
-	return authorizeUse(user, cmd.keys(args), len(args) > 5 && is(args[5], "PREFIX"), true)
-}
-
 // mayCountKeys reports whether INFO tells the user how many keys there are.
 func mayCountKeys(user *access.User) bool { return user == access.Metrics || user.Read.CoverAll() }
 

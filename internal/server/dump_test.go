@@ -1,10 +1,8 @@
 package server
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestADisputedValueIsExportedAndImportedAsSuch(t *testing.T) {
@@ -15,7 +13,7 @@ func TestADisputedValueIsExportedAndImportedAsSuch(t *testing.T) {
 	c.Expect("WP.DUMP fare", "*[:-1 $480]")
 	c.Expect("WP.EXPORT fare", "*[:-1 :1 $480]")
 
-	imported := string(c.Do("WP.FILL", "copy", "480", "new", fmt.Sprint("?@", time.Now().Add(-time.Second).UnixMicro())).Text)
+	imported := string(c.Do(strings.Fields("WP.FILL copy 480 " + miss(t, c, "copy new UNUSED") + " HINT")...).Text)
 	c.Expect("EXPIRE copy 100", ":1")
 	c.Expect("GET copy", "$480")
 	expectAfterToken(t, c, "WP.ROWS copy "+imported, "*[_]")
@@ -23,8 +21,8 @@ func TestADisputedValueIsExportedAndImportedAsSuch(t *testing.T) {
 	expectAfterToken(t, c, "WP.ROWS copy "+string(loaded), "*[$399]")
 }
 
-func TestRetainTakesOnlyStandby(t *testing.T) {
+func TestRetainTakesNoOption(t *testing.T) {
 	c := start(t).dial()
-	c.Expect("WP.RETAIN standby", "+OK")
-	c.Expect("WP.RETAIN long", "-ERR")
+	c.Expect("WP.RETAIN", "+OK")
+	c.Expect("WP.RETAIN standby", "-ERR WP.RETAIN takes no option")
 }

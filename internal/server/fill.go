@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -18,9 +17,10 @@ import (
 // The commands that fill the cache from a database.
 
 var (
-	errRevision = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
-	errAbsent   = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no other option")
-	errPrefix   = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
+	errRevision     = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
+	errAbsent       = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no other option")
+	errRetainOption = errors.New("ERR WP.RETAIN takes no option; in place of STANDBY, send WP.LOAD before you read each row")
+	errPrefix       = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
 )
 
 func (c *conn) wpRows(args [][]byte) error {
@@ -35,10 +35,14 @@ func (c *conn) wpLoad(args [][]byte) (err error) {
 	if err != nil {
 		return err
 	}
+	r.Plain = r.Load.Unused
 	return c.start(r, node.Get, args[1:2], args[2])
 }
 
 func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
+	if len(args) > 0 && is(args[0], "UNUSED") {
+		return parseUnused(args[1:])
+	}
 	options := new(wire.LoadOptions)
 	for ; len(args) > 0; args = args[2:] {
 		switch {
@@ -57,25 +61,33 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 	return options, nil
 }
 
+func parseUnused(args [][]byte) (options *wire.LoadOptions, err error) {
+	options = &wire.LoadOptions{Unused: true}
+	if len(args) == 2 && is(args[0], "REV") {
+		options.Revision, err = parseRevision(args[1])
+	} else if len(args) > 0 {
+		err = badOption(args[0])
+	}
+	return options, err
+}
+
 func (c *conn) wpFill(args [][]byte) (err error) {
 	r := newRequest(tokenOnly)
+	r.Ticket, err = parseTicket(args[4], c.host.Map().Cluster, args[1])
+	if err != nil {
+		return err
+	}
 	rest, takes := args[5:], takesTTL|takesRevision
 	absent := len(rest) > 0 && is(rest[0], "ABSENT")
 	if absent {
-		if rest = rest[1:]; len(rest) > 0 || len(args[2]) > 0 || isRowTime(args[4]) {
+		if rest = rest[1:]; len(rest) > 0 || len(args[2]) > 0 {
 			return errAbsent
 		}
 	}
-	// A dated row replaces no value, but for one that lacks its prefix.
-	if len(rest) > 1 && is(rest[0], "PREFIX") && isRowTime(args[4]) {
-		r.Load, err = parseLoadOptions(rest[:2])
-		if err != nil {
-			return err
-		}
-		rest = rest[2:]
+	if r.Ticket.Hint = len(rest) > 0 && is(rest[0], "HINT"); r.Ticket.Hint {
+		rest = rest[1:]
 	}
-	// A dated row has no miss for a TTL to count from, so it may give a deadline.
-	if len(rest) > 1 && is(rest[0], "PXAT") && isRowTime(args[4]) {
+	if len(rest) > 1 && is(rest[0], "PXAT") {
 		r.Deadline, err = parseDeadline(rest[1], stamp.Millisecond, args[0])
 		if err != nil {
 			return err
@@ -86,32 +98,15 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	if err != nil {
 		return err
 	}
-	r.Ticket, err = parseTicket(args[4], c.host.Map().Cluster, args[1])
-	if err != nil {
-		return err
-	}
 	r.Value, r.Ticket.Absent = r.keep(args[2]), absent
 	return c.start(r, node.Fill, args[1:2], args[3])
 }
 
 func (c *conn) wpRetain(args [][]byte) error {
-	r := plain(node.Retain)
-	r.Ticket.Lagging = forStandby(args)
-	if len(args) > 1 && !r.Ticket.Lagging {
-		r.free()
-		return badOption(args[len(args)-1])
+	if len(args) > 1 {
+		return errRetainOption
 	}
-	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
-}
-
-func forStandby(args [][]byte) bool { return len(args) == 2 && is(args[1], "STANDBY") }
-
-// mayRetain lets any writer keep tombstones for a standby's rows, since that is bounded.
-func mayRetain(user *access.User, cmd *command, args [][]byte) error {
-	if len(user.Write) == 0 || !forStandby(args) {
-		return nobody(user, cmd, args)
-	}
-	return nil
+	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, plain(node.Retain))
 }
 
 func parseRevision(text []byte) (mvcc.Revision, error) {

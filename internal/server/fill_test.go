@@ -1,10 +1,8 @@
 package server
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
@@ -67,9 +65,6 @@ func TestOneLoaderHoldsAKeysLease(t *testing.T) {
 
 func TestBadFillNamesItsCause(t *testing.T) {
 	c := start(t).dial()
-	dated := func(age time.Duration) string {
-		return fmt.Sprint("WP.FILL k v new @", time.Now().Add(-age).UnixMicro())
-	}
 	c.Expect("DEL k", ":0")
 	for command, want := range map[string]string{
 		"WP.DEL k new ID * REV -1":                          "-ERR REV takes a whole number",
@@ -78,10 +73,9 @@ func TestBadFillNamesItsCause(t *testing.T) {
 		"WP.LOAD k new LEASE":                               "-ERR syntax error: option 'LEASE'",
 		"WP.LOAD k new LEASE a RELEASE a":                   "-ERR syntax error: option 'RELEASE'",
 		"WP.LOAD k new PREFIX " + strings.Repeat("p", 4097): "-ERR PREFIX is over the limit",
-		"WP.FILL k v new @":                                 "-ERR in place of a ticket",
-		dated(time.Minute):                                  "-BADID the row was read too long ago",
-		dated(-time.Hour):                                   "-BADID the ticket is from the future",
-		dated(time.Second):                                  "-STALE the key was written after the row was read",
+		"WP.LOAD k new UNUSED LEASE a":                      "-ERR syntax error: option 'LEASE'",
+		"WP.FILL k v new @1":                                "-ERR WP.FILL no longer takes a time in place of a ticket; send WP.LOAD",
+		"WP.FILL k v new ?~1 PREFIX p":                      "-ERR WP.FILL no longer takes a time",
 	} {
 		c.Expect(command, want)
 	}

@@ -204,7 +204,7 @@ func TestAUserLearnsNothingOfKeysThatItMayNotRead(t *testing.T) {
 	counted := func() bool { return strings.Contains(string(c.Do("INFO", "keyspace").Text), "keys=1") }
 	hosttest.Eventually(t, "the key is counted", counted)
 	r.each(func(c *conn) { c.user.Store(&access.User{Name: "loader", Write: access.Prefixes{""}}) })
-	c.Expect(fmt.Sprintf("WP.FILL fare 0 new @%d PREFIX 39", time.Now().UnixMicro()), "-NOPERM")
+	c.Expect("WP.LOAD fare new UNUSED", "-NOPERM")
 	if counted() {
 		t.Error("INFO counts keys for a user who may not run DBSIZE")
 	}

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -17,10 +16,6 @@ import (
 // part, its times and its revision as varints, and a CRC-32. That also covers the
 // cluster and the key, so a ticket is good only for the miss that it came from.
 // A "!" before it asks for the primary's row.
-//
-// In its place, a fill may have "@" and the time at which its row was current, or
-// "~" and the time at which it was read from a copy that may lag. A "?" before
-// either says that the row is a disputed value from a backup.
 const (
 	ticketFormat = 2
 	ticketHeader = 9
@@ -28,7 +23,8 @@ const (
 
 var errTicket = errors.New("ERR the ticket is damaged, or is for another key or cluster; pass the one that WP.LOAD gave for this key")
 
-var errRowTime = errors.New("ERR in place of a ticket, @ or ~ must be followed by a time in unix microseconds")
+var errRowTime = errors.New("ERR WP.FILL no longer takes a time in place of a ticket; send WP.LOAD before you read the row, " +
+	"or upgrade the client and give Warm the keys and a loader")
 
 func ticketSum(body []byte, cluster uint32, key []byte) uint32 {
 	return crc32.Update(crc32.Update(cluster, crc32.IEEETable, key), crc32.IEEETable, body)
@@ -55,23 +51,9 @@ func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte
 	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, ticketSum(b, cluster, key)))
 }
 
-func isRowTime(text []byte) bool {
-	text = bytes.TrimPrefix(text, []byte{'?'})
-	return len(text) > 0 && (text[0] == '@' || text[0] == '~')
-}
-
-func parseRowTime(text []byte) (node.Ticket, error) {
-	text, disputed := bytes.CutPrefix(text, []byte{'?'})
-	micros, ok := resp.ParseInt(text[1:])
-	if !ok || micros <= 0 || stamp.Time(micros) >= stamp.Never {
-		return node.Ticket{}, errRowTime
-	}
-	return node.Ticket{At: stamp.Time(micros), Lagging: text[0] == '~', Disputed: disputed}, nil
-}
-
 func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err error) {
-	if isRowTime(text) {
-		return parseRowTime(text)
+	if bytes.ContainsAny(text, "@~") {
+		return t, errRowTime
 	}
 	b, err := base64.RawURLEncoding.Strict().AppendDecode(nil, bytes.TrimPrefix(text, []byte{'!'}))
 	end := len(b) - crc32.Size

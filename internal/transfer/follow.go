@@ -17,7 +17,7 @@ const followEvery = time.Second
 // follow learns from the node in use which others to turn to, since a transfer may outlast all that it began with.
 // That node must have answered its last call, or two that refuse could name each other for ever.
 func (r *region) follow(ctx context.Context) error {
-	if r.alone || r.opts.HolderOf != nil || time.Since(r.followed) < followEvery {
+	if r.alone || time.Since(r.followed) < followEvery {
 		return nil
 	}
 	r.followed = time.Now()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 )
 
@@ -19,7 +18,7 @@ func withGroups(read func(match string, sink Sink) error, match string, sink Sin
 		return read(match, sink)
 	}
 	wanted, given := map[string]bool{}, map[string]bool{}
-	err := read(match, func(page []client.Row) error {
+	err := read(match, func(page []Row) error {
 		for _, row := range page {
 			if strings.HasPrefix(row.Key, access.GroupKeyPrefix) {
 				given[row.Key] = true
@@ -32,7 +31,7 @@ func withGroups(read func(match string, sink Sink) error, match string, sink Sin
 	if err != nil || len(wanted) == 0 {
 		return err
 	}
-	return read(access.GroupKeyPrefix+"*", func(page []client.Row) error {
-		return sink(slices.DeleteFunc(page, func(row client.Row) bool { return given[row.Key] || !wanted[string(row.Value)] }))
+	return read(access.GroupKeyPrefix+"*", func(page []Row) error {
+		return sink(slices.DeleteFunc(page, func(row Row) bool { return given[row.Key] || !wanted[string(row.Value)] }))
 	})
 }

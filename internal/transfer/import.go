@@ -3,66 +3,113 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"time"
+	"sync"
 
-	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
-// importAge is how long before an import its rows say that they were read, so that they
-// lose to nearly every delete that servers still remember. The rest of their minute is
-// for RetainDeletes to take effect.
-const importAge = 45 * time.Second
+// ErrForgotten refuses rows that were read before the transfer began.
+var ErrForgotten = errors.New("the cluster no longer has a record of every key that was deleted, expired, evicted or lost, so these rows could bring back old values")
 
-// Import caches rows, and tells progress the totals. No row replaces a value, or undoes a
-// delete from importAge before the call onwards. The caller must RetainDeletes meanwhile.
-// A row is left out if one of the other regions has a value, and counts as cached.
-func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], others []Region, progress func(client.Warmed)) (client.Warmed, error) {
-	rows, kept := thatFit(rows), 0
-	for _, opts := range others {
-		rows = lackingIn(ctx, opts, rows, &kept)
+// Import caches rows of any age, but only for keys that have never been written. It stops with
+// ErrForgotten if a shard cannot tell, so the caller should RetainDeletes meanwhile. Of the rows
+// for one key, that with the highest revision is kept, or else the first.
+func (l *Loader) Import(ctx context.Context, rows iter.Seq2[Row, error]) error {
+	err := l.spread(ctx, thatFit(rows), (&importer{Loader: l}).load)
+	if refusedWith(err, node.ErrForgotten) {
+		return ErrForgotten
 	}
-	done, err := cache.Warm(client.WithSession(ctx, client.NewSession()), rows, client.WarmOptions{Age: importAge, Progress: progress})
-	return done.Plus(client.Warmed{Cached: kept}), err
+	return err
 }
 
-// ErrForgotten refuses an export that is older than the deletes which servers remember.
-var ErrForgotten = errors.New("keys that were deleted, expired or evicted since then would come back, and so would groups that were invalidated")
+type importer struct {
+	*Loader
+	// ended has the keys whose first rows had expired, and so were not sent.
+	ended sync.Map
+}
 
-// Remembered returns a check that Import loses to all that has happened since an export began. It must
-// be called after Import has, so that the rows claim no later time.
-func Remembered(now Clock) func(began time.Time) error {
-	since := now().Add(maxClockError - importAge)
-	return func(began time.Time) error {
-		switch {
-		case began.IsZero():
-			return fmt.Errorf("the export does not say when it began, and %w", ErrForgotten)
-		case began.Before(since) || began.After(now().Add(importAge)):
-			return fmt.Errorf("the export began, or its region last heard from another, at %s, which is not within the last %v, and %w", began.UTC().Format(time.RFC3339), importAge, ErrForgotten)
+func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
+	var left Totals
+	var rows []*Row
+	var generations []string
+	var commands [][]string
+	for i := range batch {
+		row := &batch[i]
+		generation, err := m.generationOf(ctx, r, row.Group, true)
+		if err != nil {
+			return err
 		}
-		return nil
+		switch _, ended := m.ended.Load(row.Key); {
+		case m.expired(row) && row.Revision == 0: // one with a revision is sent, to end any lower one
+			m.ended.Store(row.Key, nil)
+			left.Expired++
+		case ended, row.Group != "" && generation == "":
+			left.Skipped++
+		default:
+			rows, generations = append(rows, row), append(generations, generation)
+			commands = append(commands, withRevision(loadCommand(row.Key, "UNUSED"), row))
+		}
 	}
+	lookups, err := r.lookUp(ctx, commands)
+	if err != nil {
+		return err
+	}
+	commands = commands[:0]
+	for i, row := range rows {
+		switch found := &lookups[i]; {
+		case found.ticket != "":
+			commands = append(commands, m.fillCommand(row, generations[i], found))
+		case found.found && found.value == generations[i]+string(row.Value):
+			left.Cached++
+		default:
+			left.Skipped++
+		}
+	}
+	m.count(left)
+	done, err := r.store(ctx, commands)
+	m.count(done)
+	return err
 }
 
-// HasKeys reports whether the region at opts.Addrs has any.
-func HasKeys(ctx context.Context, opts Region) (bool, error) {
-	r := &region{opts: opts}
-	defer r.hangUp()
-	reply, err := r.do(ctx, "DBSIZE")
-	if err != nil {
-		return false, err
+// Overwrite makes an ordinary write of each row that has not expired, whatever its key has.
+func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) error {
+	return l.spread(ctx, thatFit(rows), func(ctx context.Context, r *region, batch []Row) error {
+		var commands [][]string
+		for i := range batch {
+			generation, err := l.generationOf(ctx, r, batch[i].Group, false)
+			if err != nil {
+				return err
+			}
+			if row := &batch[i]; !l.expired(row) {
+				commands = append(commands, l.setCommand(row, generation+string(row.Value)))
+			}
+		}
+		done, err := r.store(ctx, commands)
+		done.Expired = len(batch) - len(commands)
+		l.count(done)
+		return err
+	})
+}
+
+func (l *Loader) setCommand(row *Row, value string) []string {
+	if !row.Disputed {
+		return l.withExpiry([]string{"SET", row.Key, value}, row)
 	}
-	keys, err := reply.AsInt64()
-	return keys > 0, err
+	ttl := l.TTL
+	if !row.Expires.IsZero() {
+		ttl = max(row.Expires.Sub(l.now()), 1)
+	}
+	// Read-through calls load a value again if it was written with a revision.
+	return withTTL([]string{"WP.SET", row.Key, value, "new", "ID", "*", "REV", "0"}, ttl)
 }
 
 var errNoMoreWanted = errors.New("no more rows are wanted")
 
 // Rows yields what a source gives its sink, and then its error if it has one.
-func Rows(source func(Sink) error) iter.Seq2[client.Row, error] {
-	return func(yield func(client.Row, error) bool) {
-		err := source(func(page []client.Row) error {
+func Rows(source func(Sink) error) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		err := source(func(page []Row) error {
 			for _, row := range page {
 				if !yield(row, nil) {
 					return errNoMoreWanted
@@ -71,7 +118,7 @@ func Rows(source func(Sink) error) iter.Seq2[client.Row, error] {
 			return nil
 		})
 		if err != nil && !errors.Is(err, errNoMoreWanted) {
-			yield(client.Row{}, err)
+			yield(Row{}, err)
 		}
 	}
 }

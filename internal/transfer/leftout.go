@@ -5,7 +5,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
@@ -26,14 +25,14 @@ func (e *LeftOutError) add(key string) {
 	}
 }
 
-func fits(row *client.Row) bool {
+func fits(row *Row) bool {
 	return len(row.Key) <= keyspace.MaxKeyBytes && !keyspace.Reserved([]byte(row.Key)) &&
 		len(row.Value) <= keyspace.MaxValueBytes && !row.Expires.After(time.UnixMilli(keyspace.MaxDeadlineUnixMilli))
 }
 
 // thatFit yields the rows that Waypoint can hold, and then a LeftOutError if there were others.
-func thatFit(rows iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
-	return func(yield func(client.Row, error) bool) {
+func thatFit(rows iter.Seq2[Row, error]) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
 		var leftOut LeftOutError
 		for row, err := range rows {
 			if err == nil && !fits(&row) {
@@ -43,7 +42,7 @@ func thatFit(rows iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
 			}
 		}
 		if leftOut.Keys > 0 {
-			yield(client.Row{}, &leftOut)
+			yield(Row{}, &leftOut)
 		}
 	}
 }

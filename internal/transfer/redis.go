@@ -6,43 +6,64 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/valkey-io/valkey-go"
-
-	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
-// FromRedis reads the keys that match a glob from a running Redis or Valkey, or from
-// every primary of its cluster. It changes nothing there. A password in the URL comes first.
-// Warn is told of signs that this is not the source that was meant.
-//
-// TTLs become deadlines by now. If that is nil, the rows are for a cluster that is not at
-// hand. They then go by this machine's clock, which the source's must bear out.
-func FromRedis(ctx context.Context, address, password, match string, now Clock, sink Sink, warn func(string)) error {
-	if _, err := url.Parse(address); err != nil || !strings.Contains(address, "://") {
-		// The parser's own error would show the password.
-		return errors.New("the source is not a URL such as redis://host:6379/0")
-	}
-	opts, err := valkey.ParseURL(address)
+// Source is a running Redis or Valkey, or one of its cluster's servers. A transfer changes nothing there.
+type Source struct {
+	// URL may have a password, which comes before Password.
+	URL, Password string
+	// Match is a glob of the keys that are wanted.
+	Match string
+	// Warn is told of signs that not all is read that was meant.
+	Warn func(string)
+}
+
+// FromRedis reads a source's keys for a cluster that is not at hand. Their deadlines go by
+// this machine's clock, which the source's must bear out.
+func FromRedis(ctx context.Context, source Source, sink Sink) error {
+	w := &walk{Source: source, now: time.Now, doubtsClock: true}
+	return w.run(ctx, func(ctx context.Context) error {
+		return w.scan(ctx, func(keys []Row) error {
+			return w.read(ctx, keys, func(rows []Row, _ time.Duration) error { return sink(rows) })
+		})
+	})
+}
+
+// walk goes through the keys of one primary after another.
+type walk struct {
+	Source
+	server valkey.Client
+	// visit does the work on each.
+	visit func(context.Context) error
+	// database is named as in INFO.
+	database string
+	now      Clock
+	// inCluster says that every primary is walked, and doubtsClock that now is this machine's own.
+	inCluster, doubtsClock bool
+
+	// mu guards leftOut, and is held during each exchange, so that the source has one set of replies in memory.
+	mu      sync.Mutex
+	leftOut LeftOutError
+}
+
+func (w *walk) run(ctx context.Context, visit func(context.Context) error) error {
+	opts, err := w.options()
 	if err != nil {
 		return err
 	}
-	opts.Password, opts.DisableCache = cmp.Or(opts.Password, password), true
 	servers, err := valkey.NewClient(opts)
 	if err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}
 	defer servers.Close()
-	w := &walk{database: fmt.Sprint("db", opts.SelectDB), match: match, now: now, sink: sink, warn: warn}
-	if now == nil {
-		w.now, w.doubtsClock = time.Now, true
-	}
+	w.visit, w.database = visit, fmt.Sprint("db", opts.SelectDB)
 	if w.inCluster = servers.Mode() == valkey.ClientModeCluster; w.inCluster {
 		err = w.cluster(ctx, servers.Nodes())
 	} else {
@@ -50,7 +71,7 @@ func FromRedis(ctx context.Context, address, password, match string, now Clock, 
 		err = w.all(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("the source: %w", err)
+		return fmt.Errorf("copying the source: %w", err)
 	}
 	if w.leftOut.Keys > 0 {
 		return &w.leftOut
@@ -58,26 +79,23 @@ func FromRedis(ctx context.Context, address, password, match string, now Clock, 
 	return nil
 }
 
-// walk goes through the keys of one server after another.
-type walk struct {
-	server valkey.Client
-	// database is named as in INFO.
-	database string
-	match    string
-	now      Clock
-	// inCluster says that every primary is walked, and doubtsClock that now is this machine's own.
-	inCluster, doubtsClock bool
-	sink                   Sink
-	warn                   func(string)
-	leftOut                LeftOutError
+func (w *walk) do(ctx context.Context, commands ...valkey.Completed) []valkey.ValkeyResult {
+	replies, _, _ := w.timed(ctx, commands)
+	return replies
 }
 
-// do runs commands without counting as a use of their keys, by which the source evicts.
-// That is a setting of the connection, which may be new. Redis before 7.2 refuses it.
-func (w *walk) do(ctx context.Context, commands ...valkey.Completed) []valkey.ValkeyResult {
+// timed runs commands, at times from asked until slack later, which allows for rounding to milliseconds.
+//
+// They do not count as a use of their keys, by which the source evicts. That is a setting
+// of the connection, which may be new. Redis before 7.2 refuses it.
+func (w *walk) timed(ctx context.Context, commands []valkey.Completed) (replies []valkey.ValkeyResult, asked time.Time, slack time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return w.server.DoMulti(ctx, slices.Insert(commands, 0, w.server.B().ClientNoTouch().On().Build())...)[1:]
+	asked = w.now()
+	replies = w.server.DoMulti(ctx, slices.Insert(commands, 0, w.server.B().ClientNoTouch().On().Build())...)[1:]
+	return replies, asked, w.now().Sub(asked) + 3*time.Millisecond
 }
 
 // cluster walks servers until every slot has been read from one that had all its keys
@@ -156,32 +174,34 @@ func (w *walk) all(ctx context.Context) error {
 	if err := cmp.Or(w.vet(before), w.vetClock(before, asked)); err != nil {
 		return err
 	}
-	if err := w.scan(ctx); err != nil {
+	if err := w.visit(ctx); err != nil {
 		return err
 	}
 	after, err := w.info(ctx)
-	if err == nil && after["run_id"] != before["run_id"] {
+	switch {
+	case err != nil:
+		return err
+	case after["run_id"] != before["run_id"] || after["role"] != before["role"]:
 		return errors.New("it was restarted or replaced while it was read, so keys may be missing; run this again")
+	case after["evicted_keys"] != before["evicted_keys"]:
+		w.Warn("the source is full, and evicted keys while it was read; raise its maxmemory to keep them all")
 	}
-	return err
+	return nil
 }
 
 // vet judges by a server's INFO whether it has the keys that are meant.
 func (w *walk) vet(info map[string]string) error {
-	unlinked := info["master_link_status"] == "down"
 	switch {
 	case info["server_name"] == "waypoint":
 		return errors.New("this is Waypoint; pipe its export into the import")
 	case info["cluster_enabled"] == "1" && !w.inCluster: // the library takes a refusal to list them for a lone server
 		return errors.New("it is part of a cluster, and does not list the other servers; its user needs CLUSTER SLOTS and CLUSTER SHARDS")
-	case unlinked && info[w.database] == "":
-		return errors.New("this replica is empty and out of touch with its primary; read the primary, or wait until it has synced")
-	case unlinked:
-		w.warn("the source is a replica that is out of touch with its primary, so its keys may be old")
+	case info["role"] == "slave": // it reports a link that is up for a minute after it last heard anything
+		return errors.New("this is a replica, which may lack recent writes and deletes; give the address of its primary")
 	}
 	for _, name := range slices.Sorted(maps.Keys(info)) {
 		if number, ok := strings.CutPrefix(name, "db"); ok && name != w.database && strings.HasPrefix(info[name], "keys=") {
-			w.warn(fmt.Sprintf("database %q of the source has keys too, which are not read; to read them, end the URL with its number", number))
+			w.Warn(fmt.Sprintf("database %q of the source has keys too, which are not read; to read them, end the URL with its number", number))
 		}
 	}
 	return nil
@@ -198,83 +218,4 @@ func (w *walk) vetClock(info map[string]string, asked time.Time) error {
 		return fmt.Errorf("its clock and this machine's differ by %v, which could move every deadline; set them right, or use import --from", off.Round(time.Millisecond))
 	}
 	return nil
-}
-
-func (w *walk) scan(ctx context.Context) error {
-	for cursor := uint64(0); ; {
-		step, err := w.do(ctx, w.server.B().Scan().Cursor(cursor).Match(w.match).Count(pageRows).Build())[0].AsScanEntry()
-		if err == nil {
-			err = w.pages(ctx, step.Elements)
-		}
-		cursor = step.Cursor
-		if cursor == 0 || err != nil {
-			return err
-		}
-	}
-}
-
-// pages asks for the values' sizes first, so that it never fetches much at once.
-func (w *walk) pages(ctx context.Context, keys []string) error {
-	var commands []valkey.Completed
-	for _, key := range keys {
-		commands = append(commands, w.server.B().Strlen().Key(key).Build())
-	}
-	var page []string
-	var bytes int64
-	for i, reply := range w.do(ctx, commands...) {
-		size, err := reply.AsInt64()
-		switch key := keys[i]; {
-		case wrongType(err) || size > keyspace.MaxValueBytes || !fits(&client.Row{Key: key}):
-			w.leftOut.add(key)
-		case err != nil:
-			return err
-		default:
-			page, bytes = append(page, key), bytes+size
-		}
-		if bytes >= pageBytes {
-			if err := w.fetch(ctx, page); err != nil {
-				return err
-			}
-			page, bytes = page[:0], 0
-		}
-	}
-	return w.fetch(ctx, page)
-}
-
-// fetch reads each value in one transaction with its TTL, so that both are of one write.
-func (w *walk) fetch(ctx context.Context, keys []string) error {
-	const perKey = 4
-	var commands []valkey.Completed
-	for _, key := range keys {
-		b := w.server.B()
-		commands = append(commands, b.Multi().Build(), b.Get().Key(key).Build(), b.Pttl().Key(key).Build(), b.Exec().Build())
-	}
-	asked := w.now() // so a deadline comes out early, if anything
-	replies := w.do(ctx, commands...)
-	page := make([]client.Row, 0, len(keys))
-	for i, key := range keys {
-		pair, err := replies[perKey*(i+1)-1].ToArray()
-		if err != nil || len(pair) != 2 {
-			return errors.Join(fmt.Errorf("%.100q could not be read", key), replies[perKey*i+1].Error(), err)
-		}
-		value, err := pair[0].AsBytes()
-		ttl, ttlErr := pair[1].AsInt64()
-		switch {
-		case valkey.IsValkeyNil(err): // gone since the scan
-		case wrongType(err) || len(value) > keyspace.MaxValueBytes || ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
-			w.leftOut.add(key)
-		case err != nil || ttlErr != nil:
-			return errors.Join(err, ttlErr)
-		case ttl == -1:
-			page = append(page, client.Row{Key: key, Value: value})
-		default:
-			page = append(page, client.Row{Key: key, Value: value, Expires: time.UnixMilli(asked.UnixMilli() + ttl)})
-		}
-	}
-	return w.sink(page)
-}
-
-func wrongType(err error) bool {
-	text, _ := refusal(err)
-	return strings.HasPrefix(text, "WRONGTYPE")
 }

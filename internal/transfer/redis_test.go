@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
@@ -90,13 +89,13 @@ func startCluster(t *testing.T) (servers []*source) {
 // keysOf reads a source, and calls meanwhile with each key.
 func keysOf(t *testing.T, url string, meanwhile func(key string)) (map[string]bool, error) {
 	keys := map[string]bool{}
-	err := FromRedis(t.Context(), url, "", "*", nil, func(page []client.Row) error {
+	err := FromRedis(t.Context(), Source{URL: url, Match: "*", Warn: func(warning string) { t.Error(warning) }}, func(page []Row) error {
 		for _, row := range page {
 			keys[row.Key] = true
 			meanwhile(row.Key)
 		}
 		return nil
-	}, func(warning string) { t.Error(warning) })
+	})
 	return keys, err
 }
 
@@ -180,11 +179,11 @@ func TestAKeyWithTooFarADeadlineIsLeftOut(t *testing.T) {
 
 func TestADoubtfulSourceIsReported(t *testing.T) {
 	t.Parallel()
-	primary, replica := startSource(t, "--repl-diskless-sync-delay", "600"), startSource(t)
+	primary, replica := startSource(t), startSource(t)
 	expect := func(url, want string) {
 		t.Helper()
 		var said string
-		err := FromRedis(t.Context(), url, "", "*", nil, func([]client.Row) error { return nil }, func(warning string) { said += "warning: " + warning })
+		err := FromRedis(t.Context(), Source{URL: url, Match: "*", Warn: func(warning string) { said += "warning: " + warning }}, func([]Row) error { return nil })
 		if said += fmt.Sprint(err); !strings.HasPrefix(said, want) {
 			t.Errorf("got %q; want %q", said, want)
 		}
@@ -193,9 +192,42 @@ func TestADoubtfulSourceIsReported(t *testing.T) {
 	primary.Expect("SET k v", "+OK")
 	expect(primary.url, `warning: database "1"`)
 	expect(primary.url+"/1", "<nil>")
-	replica.Expect("CONFIG SET replica-read-only no", "+OK")
 	replica.Expect("REPLICAOF 127.0.0.1 "+primary.port, "+OK")
-	expect(replica.url, "the source: this replica is empty")
-	replica.Expect("SET k old", "+OK")
-	expect(replica.url, "warning: the source is a replica")
+	hosttest.Eventually(t, "the replica is linked", func() bool { return replica.says("master_link_status:up", "INFO") })
+	expect(replica.url, "copying the source: this is a replica")
+}
+
+func TestAFullSourceKeepsItsKeys(t *testing.T) {
+	t.Parallel()
+	s := startSource(t, "--maxmemory", "32mb", "--maxmemory-policy", "allkeys-lru")
+	for i := range 4000 {
+		s.Do("SET", fmt.Sprint("fare:", i), strings.Repeat("v", 10_000))
+	}
+	before, read := s.Do("DBSIZE").Int, int64(0)
+	err := FromRedis(t.Context(), Source{URL: s.url, Match: "*", Warn: func(string) {}}, func(page []Row) error {
+		read += int64(len(page))
+		return nil
+	})
+	if left := s.Do("DBSIZE").Int; err != nil || min(left, read) < before*98/100 {
+		t.Errorf("of %d keys, %d are left and %d were read: %v", before, left, read, err)
+	}
+}
+
+func TestASourceIsReadWithoutTransactions(t *testing.T) {
+	t.Parallel()
+	s := startSource(t)
+	s.Expect("SET fare 399 EX 3600", "+OK")
+	s.Expect("ACL SETUSER default -multi -exec", "+OK")
+	if keys, err := keysOf(t, s.url, func(string) {}); !keys["fare"] || err != nil {
+		t.Errorf("got %v, %v", keys, err)
+	}
+}
+
+func TestNoErrorShowsAPassword(t *testing.T) {
+	for _, start := range []string{"/", "12/", "?", "12#", "%"} {
+		_, err := (&Source{URL: "redis://default:" + start + "hunter2@127.0.0.1:6379/0"}).options()
+		if !errors.Is(err, errURL) {
+			t.Errorf("a password that begins with %q gave %v", start, err)
+		}
+	}
 }

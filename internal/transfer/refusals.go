@@ -23,9 +23,19 @@ func refusedWith(err, reason error) bool {
 	return text == strings.TrimPrefix(reason.Error(), "ERR ")
 }
 
+func refusedAs(err error, prefix string) bool {
+	if err == nil {
+		return false
+	}
+	text, _ := refusal(err)
+	return strings.HasPrefix(text, prefix)
+}
+
+func stale(err error) bool { return refusedAs(err, "STALE") }
+
 // final reports whether another node would refuse too.
 func final(err error) bool {
 	text, refused := refusal(err)
 	prefix, _, _ := strings.Cut(text, " ")
-	return refused && !slices.Contains([]string{"TRYAGAIN", "CLUSTERDOWN", "BUSY"}, prefix)
+	return refused && !slices.Contains([]string{"TRYAGAIN", "CLUSTERDOWN", "BUSY", "TIMEOUT"}, prefix)
 }

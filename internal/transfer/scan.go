@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -81,7 +80,7 @@ func (l *listing) step(ctx context.Context, shards shardRange, match string, giv
 		return had || shards.cluster.ShardOf([]byte(key)) > shards.last
 	}
 	for keys := range slices.Chunk(slices.DeleteFunc(page.Elements, needless), dumpKeys) {
-		err := l.dump(ctx, keys, func(rows []client.Row) error {
+		err := l.dump(ctx, keys, func(rows []Row) error {
 			for i := range rows {
 				given[rows[i].Key] = end
 			}
@@ -127,7 +126,7 @@ func (s *scanner) scan(ctx context.Context, shards shardRange, match string, sin
 		}
 		maps.DeleteFunc(given, func(_ string, end position) bool { return end.compare(l.at) <= 0 })
 		var sinkErr error
-		err := l.step(ctx, shards, match, given, func(rows []client.Row) error {
+		err := l.step(ctx, shards, match, given, func(rows []Row) error {
 			sinkErr = sink(rows)
 			return sinkErr
 		})

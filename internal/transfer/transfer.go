@@ -4,12 +4,23 @@ package transfer
 
 import (
 	"time"
-
-	"github.com/waypoint-cache/waypoint/client"
 )
 
+// Row is a key with its value.
+type Row struct {
+	Key   string
+	Value []byte
+	// Revision, unless zero, is the row's in the database. Group is as in a client's RowOptions.
+	Revision int64
+	Group    string
+	// Expires, unless zero, is when the value lapses.
+	Expires time.Time
+	// Disputed marks a value that Get gave, but that read-through calls would have loaded again.
+	Disputed bool
+}
+
 // Sink takes a page of rows that were read a moment ago. An error ends the transfer.
-type Sink func(page []client.Row) error
+type Sink func(page []Row) error
 
 const (
 	// A page has about pageRows rows or pageBytes of values, whichever is less.

@@ -28,6 +28,8 @@ const (
 	// A node that is silent for nodeTimeout is left for the next, until patience runs out.
 	nodeTimeout, patience = 5 * time.Second, time.Minute
 	retryPause            = 100 * time.Millisecond
+	// oneConnection is the PipelineMultiplex for that.
+	oneConnection = -1
 )
 
 // FromWaypoint reads the keys that match a glob, and those of their groups, from a region
@@ -39,7 +41,7 @@ func FromWaypoint(ctx context.Context, opts Region, m *topology.Map, match strin
 
 func scanRegion(ctx context.Context, opts Region, m *topology.Map, match string, sink Sink) error {
 	var mu sync.Mutex
-	inTurn := func(page []client.Row) error {
+	inTurn := func(page []Row) error {
 		mu.Lock()
 		defer mu.Unlock()
 		return sink(page)
@@ -79,10 +81,6 @@ type Region struct {
 	client.Options
 	Cluster uint32
 	Number  stamp.Region
-	// HolderOf, unless nil, gives the address at which an import must look for a key, or none.
-	HolderOf func(key string) string
-	// Skips, unless nil, tells the keys that an import does not look for here.
-	Skips func(key string) bool
 	// Check, unless nil, may refuse the node that a new connection has reached.
 	Check func(context.Context, topology.NodeID) error
 	// Uneven are the nodes that may have values which their peers lack. An export reads each
@@ -116,31 +114,6 @@ func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
 	return nil
 }
 
-// NoStrangers fails if another cluster answers at one of the addresses, since a client would send it rows.
-func (r *Region) NoStrangers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	found := make(chan error, len(r.Addrs))
-	for turn := range r.Addrs {
-		node := &region{opts: *r, turn: turn}
-		go func() {
-			defer node.hangUp()
-			_, err := node.ask(ctx, []string{"PING"})
-			found <- fmt.Errorf("%s: %w; drain the node that had it, and run this again", node.addr(), err)
-		}()
-	}
-	for range r.Addrs {
-		select {
-		case err := <-found:
-			if errors.Is(err, errStranger) {
-				return err
-			}
-		case <-ctx.Done(): // dialling does not heed it
-		}
-	}
-	return nil
-}
-
 // region asks one node of a region for as long as that answers.
 type region struct {
 	opts Region
@@ -169,7 +142,7 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 	if err != nil || len(fields) != 3*len(keys) {
 		return errors.Join(errors.New("the reply to WP.EXPORT is malformed"), err)
 	}
-	page := make([]client.Row, 0, len(keys))
+	page := make([]Row, 0, len(keys))
 	for i, key := range keys {
 		value, err := fields[2*len(keys)+i].AsBytes()
 		if valkey.IsValkeyNil(err) {
@@ -180,7 +153,7 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 		if err = errors.Join(err, deadlineErr, disputedErr); err != nil {
 			return err
 		}
-		row := client.Row{Key: key, Value: value, Disputed: disputed}
+		row := Row{Key: key, Value: value, Disputed: disputed}
 		if deadline > 0 {
 			row.Expires = time.UnixMilli(deadline)
 		}
@@ -200,7 +173,7 @@ func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage,
 		if err == nil {
 			return reply, nil
 		}
-		if final(err) || r.opts.holderIsDown(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
+		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
 			return reply, fmt.Errorf("%s at %s: %w", words[0], r.addr(), err)
 		}
 	}
@@ -209,23 +182,33 @@ func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage,
 func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if r.conn == nil {
-		conn, err := valkey.NewClient(valkey.ClientOption{
-			InitAddress: []string{r.addr()}, TLSConfig: r.opts.TLS, Password: r.opts.Password,
-			ForceSingleClient: true, DisableCache: true, DisableRetry: true, ConnWriteTimeout: nodeTimeout,
-		})
-		if err != nil {
-			return valkey.ValkeyMessage{}, err
-		}
-		if err := r.opts.owns(ctx, conn); err != nil {
-			conn.Close()
-			return valkey.ValkeyMessage{}, err
-		}
-		r.conn = conn
-	} else if err := r.follow(ctx); err != nil {
+	if err := r.connect(ctx); err != nil {
 		return valkey.ValkeyMessage{}, err
 	}
-	return r.conn.Do(ctx, r.conn.B().Arbitrary(words[0]).Args(words[1:]...).Build()).ToMessage()
+	return r.conn.Do(ctx, r.build(words)).ToMessage()
+}
+
+func (r *region) build(words []string) valkey.Completed {
+	return r.conn.B().Arbitrary(words[0]).Args(words[1:]...).Build()
+}
+
+func (r *region) connect(ctx context.Context) error {
+	if r.conn != nil {
+		return r.follow(ctx)
+	}
+	conn, err := valkey.NewClient(valkey.ClientOption{
+		InitAddress: []string{r.addr()}, TLSConfig: r.opts.TLS, Password: r.opts.Password, PipelineMultiplex: oneConnection,
+		ForceSingleClient: true, DisableCache: true, DisableRetry: true, ConnWriteTimeout: nodeTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.opts.owns(ctx, conn); err != nil {
+		conn.Close()
+		return err
+	}
+	r.conn = conn
+	return nil
 }
 
 func (r *region) addr() string { return r.opts.Addrs[r.turn%len(r.opts.Addrs)] }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -133,31 +134,28 @@ func TestLoadsOnRealServers(t *testing.T) {
 		testutil.NoError(t, east.Del(ctx, "deleted before"))
 		testutil.NoError(t, east.DelRow(ctx, "revised", 2))
 		testutil.NoError(t, east.Invalidate(ctx, "before"))
-		rows := []client.Row{
-			{Key: "kept"}, {Key: "deleted before"}, {Key: "revised", Revision: 1}, {Key: "deleted during"},
-			{Key: "a", Group: "before"}, {Key: "b", Group: "during"}, {Key: "c", Group: "after"},
-		}
+		keys := []string{"kept", "deleted before", "revised", "deleted during", "a", "b", "c"}
+		groupOf := func(key string) string { return map[string]string{"a": "before", "b": "during", "c": "after"}[key] }
 		deleter := client.NewSession()
-		done, err := east.Warm(ctx, func(yield func(client.Row, error) bool) {
-			testutil.NoError(t, errors.Join(west.Del(client.WithSession(ctx, deleter), "deleted during"), west.Invalidate(ctx, "during")))
-			for _, row := range rows {
-				row.Value = []byte("warm")
-				yield(row, nil)
+		load := func(_ context.Context, _ client.Source, missing []string) (map[string]client.Loaded, error) {
+			rows := map[string]client.Loaded{}
+			for _, key := range missing {
+				rows[key] = client.Loaded{Value: []byte("warm"), Revision: 1}
 			}
-		}, client.WarmOptions{From: client.Primary})
-		if err != nil || done.Cached+done.Skipped != len(rows) || done.Skipped < 1 {
+			return rows, errors.Join(west.Del(client.WithSession(ctx, deleter), "deleted during"), west.Invalidate(ctx, "during"))
+		}
+		done, err := east.Warm(ctx, slices.Values(keys), client.WarmOptions{GroupOf: groupOf}, load)
+		if err != nil || done.Cached+done.Skipped != len(keys) || done.Skipped < 1 {
 			t.Fatalf("got %+v, %v", done, err)
 		}
 		testutil.NoError(t, east.Invalidate(ctx, "after"))
 		testutil.NoError(t, testutil.Must(client.SessionFrom(ctx)).Merge(deleter.Export()))
 		for i, want := range []string{"kept", "warm", "9", "9", "warm", "9", "9"} {
-			got, err := west.GetOrLoadRow(ctx, rows[i].Key, client.RowOptions{Group: rows[i].Group}, copies(9, 9, new([]client.Source)))
+			got, err := west.GetOrLoadRow(ctx, keys[i], client.RowOptions{GroupOf: groupOf}, copies(9, 9, new([]client.Source)))
 			if string(got) != want || err != nil {
-				t.Errorf("%s is %q, %v; want %q", rows[i].Key, got, err, want)
+				t.Errorf("%s is %q, %v; want %q", keys[i], got, err, want)
 			}
 		}
-		_, err = east.Warm(ctx, func(yield func(client.Row, error) bool) { yield(rows[0], nil) }, client.WarmOptions{Age: time.Minute})
-		wantError(t, err, client.ErrBadID)
 	})
 }
 

@@ -12,7 +12,7 @@ import type { Argument } from "./server.js";
 import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
-import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
+import { type Warmed, Warmer, type WarmLoader, type WarmOptions } from "./warm.js";
 import { checkChanges, checkedTtl, checkKey, checkKeys, checkValue, expiry } from "./words.js";
 
 export type { Options, Stats };
@@ -214,18 +214,18 @@ export class Client {
   }
 
   /**
-   * Fills the cache in bulk. Each row loses to every write, delete or invalidation that came after it was read, and
-   * replaces no value. See `ageMs` for when that was.
-   * Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
+   * Fills the cache in bulk. It calls `load` for a batch of missing keys at a time, always with "primary". That must
+   * read the rows then, and answer within a minute: each row loses to the writes, deletes and invalidations that were
+   * made after the call.
    */
-  async warm(rows: Iterable<Row> | AsyncIterable<Row>, options: WarmOptions = {}): Promise<Warmed> {
+  async warm(keys: Iterable<string> | AsyncIterable<string>, load: WarmLoader, options: WarmOptions = {}): Promise<Warmed> {
     const { session } = this;
     const merge = async (token: string) => {
       session.merge(token);
       await this.#merger.afterCall(session, this.#merger.patience(false));
     };
     const token = this.#merger.join(await this.#merger.beforeCall(session, this.#merger.patience(false)));
-    return new Warmer({ region: this.region, token, expiry: expiry(options), merge }, options).run(rows);
+    return new Warmer({ region: this.region, token, expiry: expiry(options), merge }, load, options).run(keys);
   }
 
   /**

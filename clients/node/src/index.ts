@@ -7,4 +7,4 @@ export { MESSAGE_HEADER, MessageId, messageHeaders } from "./message.js";
 export { middleware, type MiddlewareOptions, sessionOf } from "./middleware.js";
 export { HEADER, type MessageHeaders, Session } from "./session.js";
 export { type Call, spans, type Tracer } from "./trace.js";
-export type { Row, Warmed, WarmOptions } from "./warm.js";
+export type { Warmed, WarmLoader, WarmOptions } from "./warm.js";

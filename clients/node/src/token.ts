@@ -37,11 +37,6 @@ export function forServer(tokens: readonly string[], among = true): string {
   return (among || tokens.length === 0 ? [NEW, ...tokens] : tokens).join(".");
 }
 
-/** A time, in microseconds, that is at least every version which joined tokens have met. */
-export function latestIn(text: string): number {
-  return text.split(SEPARATOR).reduce((latest, part) => Math.max(latest, Number((unseal(part)?.readBigUInt64LE(4) ?? 0n) >> 8n)), 0);
-}
-
 export function seal(body: Buffer): string {
   const checksum = Buffer.alloc(8);
   checksum.writeBigUInt64LE(xxh64(body));

@@ -38,9 +38,9 @@ async function page(url: string, keys: string[]) {
   return new Map(lines.map((line) => line.split(" ")).map(([key = "", value = "", revision]) => [key, { value, revision: Number(revision) }]));
 }
 
-async function* rows(url: string, keys: string[], group: string) {
+async function rows(url: string, keys: string[]) {
   const value = await (await fetch(url)).text();
-  yield* keys.map((key) => ({ key, value, group }));
+  return new Map(keys.map((key) => [key, { value }]));
 }
 
 async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
@@ -66,7 +66,7 @@ async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, rev
     case "invalidate":
       return cache.invalidate(group);
     case "warm":
-      return Object.values(await cache.warm(rows(url, keys, group), { ...options, ageMs: value === "primary" ? 0 : undefined })).join("/");
+      return Object.values(await cache.warm(keys, (from, missing) => rows(`${url}/${from}`, missing), { ...options, group })).join("/");
     case "load":
       return show(await cache.getOrLoad(key, async () => (await fetch(url)).text(), options));
     case "consume":

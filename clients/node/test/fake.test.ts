@@ -1,6 +1,4 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { FakeClient, MessageId, middleware, Session } from "../src/index.js";
 import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
@@ -127,15 +125,6 @@ inSession("the fake asks the primary when revisions leave a row in doubt", async
   }
 });
 
-inSession("the fake warms no row over a delete from just before the row's date", async () => {
-  const cache = new FakeClient({ ambient: true });
-  await cache.del("before");
-  const warming = cache.warm(["before", "during"].map((key) => ({ key, value: "row" })), { ageMs: 0 });
-  await sleep(100);
-  await Promise.all([cache.del("during"), warming]);
-  assert.deepEqual((await cache.mget(["before", "during"])).map(String), ["row", "null"]);
-});
-
 inSession("the fake keeps a set that races a fill, and loads a row that was set with a revision once", async () => {
   const cache = new FakeClient({ ambient: true });
   await cache.getOrLoad("value", () => cache.set("value", "399").then(() => "480"));
@@ -144,13 +133,6 @@ inSession("the fake keeps a set that races a fill, and loads a row that was set 
   assert.equal(String(await cache.get("hint")), "old");
   for (const value of ["new", "loaded twice"]) assert.equal(String(await cache.getOrLoadRow("hint", async () => ({ value, revision: 2 }))), "new");
 });
-
-test("the fake reloads a row that was set with a revision after a warmed row with none", () => new Session().run(async () => {
-  const cache = new FakeClient({ ambient: true });
-  await cache.warm([{ key: "fare", value: "new" }], { ageMs: 1 });
-  await cache.set("fare", "old", { revision: 4 });
-  assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
-}));
 
 inSession("the fake refuses a message whose worker has read a later write", async () => {
   const cache = new FakeClient({ ambient: true });

@@ -13,13 +13,13 @@ export async function rowStory(writer: Client, reader: Client): Promise<void> {
   assert.equal(await read("repriced"), "new");
   await assert.rejects(writer.del("repriced", { revision: 0.5 }), { code: "INVALID" });
 
-  async function* rows() {
-    await writer.del("warm:0");
-    await writer.invalidate("during");
-    for (let i = 0; i < 1000; i++) yield { key: `warm:${i}`, value: "warm" };
-    for (const group of ["during", "after"]) yield { key: group, value: "warm", group };
-  }
-  assert.deepEqual(await writer.warm(rows()), { cached: 1000, skipped: 2 });
+  const rows = async (_: Source, keys: string[]) => {
+    if (keys.includes("warm:0")) await writer.del("warm:0");
+    if (keys.includes("during")) await writer.invalidate("during");
+    return new Map(keys.filter((key) => key !== "warm:1").map((key) => [key, { value: "warm" }]));
+  };
+  const keys = [...Array.from({ length: 1000 }, (_, i) => `warm:${i}`), "during", "after"];
+  assert.deepEqual(await writer.warm(keys, rows, { group: (key) => (key.startsWith("warm:") ? undefined : key) }), { cached: 1001, skipped: 1 });
   assert.deepEqual((await reader.mget(["warm:0", "warm:999"])).map(String), ["null", "warm"]);
   assert.deepEqual([await read("during", "during"), await read("after", "after")], ["new", "warm"]);
   await writer.invalidate("after");

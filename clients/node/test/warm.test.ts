@@ -1,57 +1,37 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { FakeClient, Session } from "../src/index.js";
-import type { Backend } from "../src/region.js";
-import { seal } from "../src/token.js";
-import { type Row, Warmer } from "../src/warm.js";
+import type { WarmLoader } from "../src/warm.js";
 
-test("warming has deletes kept, and lets no two rows of a key race", async () => {
-  const events: string[] = [];
-  const region: Backend = {
-    now: Date.now(),
-    stats: { retries: 0, failures: {} },
-    close() {},
-    async run(name, [key, value]) {
-      if (name === "WP.RETAIN") events.push(`retain ${key}`);
-      if (key !== "fare") return "token";
-      events.push(`send ${value}`);
-      await sleep(5);
-      events.push(`answer ${value}`);
-      return "token";
-    },
-  };
-  function* rows(): Generator<Row> {
-    const fare = (revision: number) => ({ key: "fare", value: String(revision), revision });
-    events.push("read");
-    yield* [fare(1), fare(3), fare(2), { key: "fills the batch", value: Buffer.alloc(1 << 20) }, fare(4)];
-  }
-  const totals = await new Warmer({ region, token: "new", expiry: [], merge: async () => {} }, {}).run(rows());
-  assert.deepEqual(totals, { cached: 3, skipped: 2 });
-  assert.deepEqual(events, ["retain STANDBY", "read", "send 3", "answer 3", "send 4", "answer 4"]);
-});
+const rowsOf = (value: string, revision?: number): WarmLoader => async (_, keys) => new Map(keys.map((key) => [key, { value, revision }]));
 
-test("warming checks its age, and a grouped row's own value", async () => {
-  const cache = new FakeClient({ ambient: true });
-  await new Session().run(async () => {
-    await assert.rejects(cache.warm([], { ageMs: "5" as unknown as number }), { code: "INVALID" });
-    await assert.rejects(cache.warm([{ key: "fare", value: ["399"] as unknown as string, group: "g" }], { ageMs: 1 }), { code: "INVALID" });
+function withCache(name: string, body: (cache: FakeClient) => Promise<void>): void {
+  test(name, () => new Session().run(() => body(new FakeClient({ ambient: true }))));
+}
+
+withCache("warming loads only the missing keys, from the primary, and loses to a delete during the load", async (cache) => {
+  await cache.set("kept", "kept");
+  await cache.del("before");
+  await cache.del("revised", { revision: 2 });
+  const keys = ["kept", "before", "during", "revised"];
+  const totals = await cache.warm(keys, async (from, missing) => {
+    assert.deepEqual([from, missing], ["primary", keys.slice(1)]);
+    await cache.del("during");
+    return rowsOf("row", 1)(from, missing);
   });
+  assert.deepEqual(totals, { cached: 3, skipped: 1 });
+  assert.deepEqual((await cache.mget(keys)).map(String), ["kept", "row", "null", "null"]);
 });
 
-test("a token that leads the servers' time does not date the rows, however late they answer", async () => {
-  const [nowMs, body] = [1e12, Buffer.alloc(12)];
-  body.writeBigUInt64LE(BigInt(1000 * (nowMs + 200)) << 8n, 4);
-  let datedMs = Infinity;
-  const region: Backend = {
-    now: nowMs + 100,
-    stats: { retries: 0, failures: {} },
-    close() {},
-    async run(name, args) {
-      if (name === "WP.FILL") datedMs = Number(String(args[3]).slice(1)) / 1000;
-      return name === "TIME" ? [Buffer.from(String(nowMs / 1000)), Buffer.from("150000")] : "token";
-    },
-  };
-  await new Warmer({ region, token: seal(body), expiry: [], merge: async () => {} }, { ageMs: 0 }).run([{ key: "fare", value: "399" }]);
-  assert.ok(datedMs <= region.now - 40, `the row is dated ${region.now - datedMs} ms before its pull`);
+withCache("warming with rows in place of keys names the upgrade step", async (cache) => {
+  const old = cache.warm.bind(cache) as (...args: unknown[]) => Promise<unknown>;
+  for (const options of [undefined, { ageMs: 0 }]) {
+    await assert.rejects(old([{ key: "fare", value: "399" }], options), { code: "INVALID", message: /warm\(keys, load\)/ });
+  }
+});
+
+withCache("warming checks its keys and rows", async (cache) => {
+  await assert.rejects(cache.warm("fare", rowsOf("399")), { code: "INVALID" });
+  await assert.rejects(cache.warm(["fare"], rowsOf(["399"] as unknown as string), { group: "g" }), { code: "INVALID" });
+  await assert.rejects(cache.warm(["fare"], rowsOf("399", -1)), { code: "INVALID" });
 });

@@ -24,7 +24,7 @@ import waypoint.asgi
 import waypoint.httpx
 import waypoint.requests
 import waypoint.wsgi
-from waypoint import AsyncClient, Change, Client, MessageId, Row, Session, Source, WaypointError
+from waypoint import AsyncClient, Change, Client, MessageId, Session, Source, WaypointError
 
 Step = dict[str, Any]
 
@@ -57,13 +57,8 @@ def group_of(key: str) -> str:
     return key.partition("@")[2]
 
 
-def age(step: Step) -> float | None:
-    return 0 if step["value"] == "primary" else None
-
-
-def rows(step: Step) -> Iterator[Row]:
-    value = requests.get(step["url"]).text
-    yield from (Row(key, value, group=step["group"]) for key in step["keys"])
+def rows(step: Step, source: Source, keys: list[str]) -> dict[str, tuple[str, int]]:
+    return dict.fromkeys(keys, (requests.get(f"{step['url']}/{source}").text, 0))
 
 
 def options(addrs: tuple[str, ...]) -> dict[str, Any]:
@@ -105,7 +100,7 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
         case "invalidate":
             client.invalidate(step["group"])
         case "warm":
-            return "/".join(map(str, client.warm(rows(step), ttl, age=age(step))))
+            return "/".join(map(str, client.warm(step["keys"], partial(rows, step), ttl, group=step["group"])))
         case "load":
             return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl))
         case "consume":
@@ -153,9 +148,8 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
     async def load_page(source: Source, keys: list[str]) -> dict[str, tuple[str, int]]:
         return await asyncio.to_thread(page, step, source, keys)
 
-    async def pulled() -> AsyncIterator[Row]:
-        for each in await asyncio.to_thread(list, rows(step)):
-            yield each
+    async def load_rows(source: Source, keys: list[str]) -> dict[str, tuple[str, int]]:
+        return await asyncio.to_thread(rows, step, source, keys)
 
     match step["op"]:
         case "get":
@@ -179,7 +173,7 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
         case "invalidate":
             await client.invalidate(step["group"])
         case "warm":
-            return "/".join(map(str, await client.warm(pulled(), ttl, age=age(step))))
+            return "/".join(map(str, await client.warm(step["keys"], load_rows, ttl, group=step["group"])))
         case "load":
             return show(await client.get_or_load(key, load, ttl))
         case "consume":

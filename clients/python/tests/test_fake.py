@@ -2,7 +2,7 @@
 
 import pytest
 
-from waypoint import MessageId, Row, Session, WaypointError, message_headers
+from waypoint import MessageId, Session, WaypointError, message_headers
 from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
@@ -17,13 +17,6 @@ def test_fake_keeps_a_set_that_races_a_fill_unless_it_is_a_hint(revision: int | 
     cache = Fake().client
     cache.get_or_load("fare", load)
     assert cache.get_or_load("fare", lambda: "row") == shown
-
-
-def test_fake_disputes_a_revision_after_a_warmed_row_with_none() -> None:
-    cache = Fake().client
-    cache.warm([Row("fare", "new")], age=0)
-    cache.set("fare", "old", revision=4)
-    assert cache.get_or_load_row("fare", lambda _: ("new", 5)) == b"new"
 
 
 def test_fake_refuses_a_message_whose_worker_has_read_a_later_write() -> None:

@@ -1,13 +1,13 @@
-"""The fake follows revisions, groups and warming. The stories in clients/conformance try them on real servers."""
+"""The fake follows revisions and groups. The stories in clients/conformance try them on real servers."""
 
 import socket
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 import pytest
 from conftest import fails
 
-from waypoint import Client, Row, Session, Source, Warmed, WaypointError
+from waypoint import Client, Session, Source, WaypointError
 from waypoint.testing import Fake
 
 
@@ -47,20 +47,6 @@ def test_the_fakes_missing_row_cancels_a_slower_load_and_no_write_or_later_load(
         cache.get_or_load("added", lambda: "row")
         fake.settle()
         assert cache.mget(["deleted", "filled", "set", "added"]) == [None, None, b"new", b"row"]
-
-
-def test_warming_the_fake_loses_to_deletes_and_invalidations() -> None:
-    cache = Fake().client
-
-    def rows() -> Iterator[Row]:
-        cache.delete("a")
-        yield from (Row("a", "warm"), Row("b", "warm", group="g"))
-
-    with Session():
-        assert cache.warm(rows()) == Warmed(cached=1, skipped=1)
-        assert (cache.get("a"), cache.get_or_load_row("b", load, group="g")) == (None, b"warm")
-        cache.invalidate("g")
-        assert cache.get_or_load_row("b", load, group="g") == b"new"
 
 
 def test_a_fallback_is_counted_and_logged_once(caplog: pytest.LogCaptureFixture) -> None:

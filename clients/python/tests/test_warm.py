@@ -1,34 +1,48 @@
-"""What warm sends."""
+"""Warming the fake. The stories in clients/conformance try it on real servers."""
 
-from collections.abc import Iterator, Sequence
 from typing import Any
 
 import pytest
 
-from waypoint import Row, Session, Warmed
+from waypoint import Row, Session, Source, Warmed, WaypointError
 from waypoint.testing import Fake
 
 
-def test_the_highest_revision_of_a_key_is_cached() -> None:
+def test_warming_loads_the_missing_keys_and_loses_to_a_delete_during_the_load() -> None:
+    cache, keys = Fake().client, ["kept", "before", "during", "revised", "no row"]
+
+    def load(source: Source, missing: list[str]) -> dict[str, tuple[str, int]]:
+        assert (source, missing) == ("primary", keys[1:])
+        cache.delete("during")
+        return dict.fromkeys(missing[:-1], ("row", 1))
+
+    with Session():
+        cache.set("kept", "kept")
+        cache.delete("before")
+        cache.delete("revised", revision=2)
+        assert cache.warm(iter(keys), load) == Warmed(cached=3, skipped=2)
+        assert [cache.get(key) for key in keys] == [b"kept", b"row", None, None, None]
+
+
+def test_a_warmed_row_loses_to_invalidations_during_its_load_and_after() -> None:
     cache = Fake().client
+
+    def load(_: Source, missing: list[str]) -> dict[str, tuple[str, int]]:
+        cache.invalidate("during")
+        return dict.fromkeys(missing, ("warm", 1))
+
+    def read(key: str) -> bytes:
+        return cache.get_or_load_row(key, lambda _: ("new", 2), group=key)
+
     with Session():
-        assert cache.warm([Row("fare", str(n), revision=n) for n in (1, 3, 2)]) == Warmed(cached=1, skipped=2)
-        assert cache.get("fare") == b"3"
+        cache.warm(["during", "after"], load, group=lambda key: key)
+        assert (read("during"), read("after")) == (b"new", b"warm")
+        cache.invalidate("after")
+        assert read("after") == b"new"
 
 
-def test_deletes_are_kept_before_a_standby_is_read(monkeypatch: pytest.MonkeyPatch) -> None:
-    fake = Fake()
-    sent: list[Sequence[Any]] = []
-    answer = fake._model._answer
-
-    def record(words: Sequence[Any]) -> Any:
-        sent.append(words)
-        return answer(words)
-
-    def rows() -> Iterator[Row]:
-        assert sent == [["WP.RETAIN", "STANDBY"]]
-        yield Row("fare", "399")
-
-    monkeypatch.setattr(fake._model, "_answer", record)
-    with Session():
-        assert fake.client.warm(rows()) == Warmed(cached=1)
+@pytest.mark.parametrize("options", [{}, {"ttl": 60, "age": 0}])
+def test_warming_with_rows_names_the_upgrade_step(options: dict[str, Any]) -> None:
+    rows: Any = (Row(key, "399") for key in ["fare"])
+    with Session(), pytest.raises(WaypointError, match=r"warm\(keys, load\)"):
+        Fake().client.warm(rows, **options)

@@ -57,17 +57,18 @@ func TestACopyOfAnAtomicWriteErasesNoLaterFill(t *testing.T) {
 	}
 }
 
-// A cut keeps the first copy from the second one's probe, as a pause after that probe does.
+// A cut keeps the first copy from the second one's replica, as a pause of that does.
 func TestASecondCopyOfABulkFillUndoesNoExpiry(t *testing.T) {
 	for name, ttl := range map[string]stamp.Time{"with a TTL": 60 * second, "with none": 0} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 				near, far := w.regions[0][0], w.regions[1][0]
 				w.runFor(second)
-				fill := node.Op{Kind: node.Fill, Value: []byte("399"), TTL: ttl, Ticket: node.Ticket{At: near.clock()}}
+				fills := map[string]node.Op{}
 				keys, mend := []string{"kept", "ended", "ended atomically"}, w.isolateRegion(1)
 				for _, key := range keys {
-					w.must(near, key, fill)
+					fills[key] = node.Op{Kind: node.Fill, Value: []byte("399"), TTL: ttl, Ticket: w.askIfUnused(near, key).Results[0].Ticket}
+					w.must(near, key, fills[key])
 				}
 				w.must(near, keys[1], node.Op{Kind: node.Expire, Plain: true, TTL: 10 * ms})
 				found := w.must(near, keys[2], node.Op{Kind: node.Get, Plain: true, Outlines: true})
@@ -75,7 +76,7 @@ func TestASecondCopyOfABulkFillUndoesNoExpiry(t *testing.T) {
 				w.must(near, "", node.Op{Kind: node.Atomic, Plain: true, Token: found.Token, Changes: []node.Change{change}})
 				w.runFor(50 * ms)
 				for _, key := range keys {
-					w.must(far, key, fill)
+					w.must(far, key, fills[key])
 				}
 				mend()
 				w.runFor(2 * second)

@@ -29,7 +29,9 @@ func TestABulkFillErasesNoKeyOfALateAtomicWrite(t *testing.T) {
 		if read := w.do(sides[1][0], late, node.Op{Kind: node.Get}); write.Err != nil || read.Err == nil {
 			w.failf("the write gave %v, and a read that needs its commit record %v", write.Err, read.Err)
 		}
-		w.must(sides[1][0], late, node.Op{Kind: node.Fill, Value: []byte("455"), Ticket: node.Ticket{At: sides[1][0].clock()}})
+		if taken, _ := w.offerRow(sides[1][0], late, "455"); taken {
+			w.failf("a key with an unfinished write counts as unused")
+		}
 		mend()
 		for range 3 {
 			w.runFor(second)

@@ -36,21 +36,6 @@ func (w *world) partClocks() (near, far *machine, mend func()) {
 	return near, far, mend
 }
 
-func TestABulkFillThroughARestartedNodeLosesToADeleteOnASlowClock(t *testing.T) {
-	direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
-		near, far, mend := w.partClocks()
-		ticket := node.Ticket{At: near.clock()}
-		w.runFor(100 * ms)
-		w.must(far, "changed", node.Op{Kind: node.Del, Plain: true})
-		mend()
-		w.runFor(5 * second)
-		w.crashFor(near, 100*ms)
-		w.runFor(3 * second)
-		w.expectOfRow(nil, near, "other", ticket)
-		w.expectOfRow(node.ErrStale, near, "changed", ticket)
-	})
-}
-
 func TestAFillLosesToAWriteWhoseIDAllButEqualsTheDeletes(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
@@ -64,26 +49,6 @@ func TestAFillLosesToAWriteWhoseIDAllButEqualsTheDeletes(t *testing.T) {
 		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true, Token: fill.Token}).Results[0]; string(got.Value) != "455" {
 			w.failf("the key has %q", got.Value)
 		}
-	})
-}
-
-func TestAnExpiryBehindALongCutStillCountsAgainstAnImport(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, slowHeartbeat, func(w *world) {
-		near, far := w.regions[0][0], w.regions[1][0]
-		w.runFor(second)
-		w.must(near, "", node.Op{Kind: node.Retain})
-		ticket := node.Ticket{At: near.clock()}
-		w.runFor(second)
-		mend := w.isolateRegion(1)
-		for range 2 {
-			w.runFor(31 * second)
-			w.must(near, "", node.Op{Kind: node.Retain})
-		}
-		w.must(far, "changed", node.Op{Kind: node.Expire, Plain: true, TTL: 500 * ms})
-		mend()
-		w.runFor(3 * second)
-		w.expectOfRow(nil, near, "other", ticket)
-		w.expectOfRow(node.ErrStale, near, "changed", ticket)
 	})
 }
 

@@ -4,27 +4,9 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
 // These stories show more needless refusals and misses that are still open; see open_test.go.
-
-// The fill's tombstone is dated by when it was freed.
-func TestAFillThatHadEndedRefusesNoLaterRow(t *testing.T) {
-	expectFailure(t, "needless STALE", "gave STALE", Chaos, []int{3}, asItIs, func(w *world) {
-		m := w.machines[0]
-		for i := range 60 {
-			key := string(numberedKey(i)[0])
-			w.runFor(w.between(0, second))
-			miss := w.must(m, key, node.Op{Load: new(wire.LoadOptions)})
-			w.must(m, key, node.Op{Kind: node.Fill, Token: miss.Token, Ticket: miss.Results[0].Ticket, TTL: 200 * ms})
-			w.runFor(500 * ms)
-			ticket := node.Ticket{At: m.clock()}
-			w.runFor(2 * second)
-			w.expectOfRow(nil, m, key, ticket)
-		}
-	})
-}
 
 // A node that may evict cannot tell an absent key from one that only others still have.
 func TestAnExpireOfAnAbsentKeyCancelsNoLaterFill(t *testing.T) {

@@ -1,9 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -21,12 +21,6 @@ func (w *world) retain(m *machine, end stamp.Time) {
 	w.after(100*ms, func() { w.retain(m, end) })
 }
 
-// fillOfRow sends a fill of a row that was read at a time, when so many writes had been issued.
-func (w *world) fillOfRow(m *machine, key int, at stamp.Time, writes int) *call {
-	read := oracle.Moment{Writes: writes, Clock: stamp.Never}
-	return w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: node.Ticket{At: at}}, key, m, newSession(), &read))
-}
-
 func TestALeaseKeepsDeletesInEveryRegionUntilItLapses(t *testing.T) {
 	for name, fault := range map[string]func(w *world){
 		"no fault": func(*world) {},
@@ -40,17 +34,15 @@ func TestALeaseKeepsDeletesInEveryRegionUntilItLapses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.Grace = second }, func(w *world) {
-				const deleted, other = 0, 1
 				near, far := w.regions[0][0], w.regions[1][0]
 				w.runFor(second)
-				began, writes := near.clock(), len(w.writes)
 				w.retain(near, w.now+7*second)
-				w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del}, deleted, far, newSession(), nil)))
+				w.must(far, "deleted", node.Op{Kind: node.Del})
 				fault(w)
 				w.runFor(6 * second)
 				for _, m := range []*machine{near, far} {
-					w.expect(node.ErrStale, w.fillOfRow(m, deleted, began, writes))
-					w.expect(nil, w.fillOfRow(m, other, began, writes))
+					w.expectOfRow("skipped", m, "deleted")
+					w.expectOfRow("taken", m, fmt.Sprint("through ", m))
 				}
 
 				// A new lease does not bring back what was purged after this one.
@@ -58,7 +50,7 @@ func TestALeaseKeepsDeletesInEveryRegionUntilItLapses(t *testing.T) {
 				w.retain(near, w.now+second)
 				w.runFor(200 * ms)
 				for _, m := range []*machine{near, far} {
-					w.expect(node.ErrBadID, w.fillOfRow(m, deleted, began, writes))
+					w.expectOfRow("refused", m, "deleted")
 				}
 			})
 		})

@@ -7,14 +7,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// startRetain renews a retention lease of every shard: with a Lagging ticket, that for a
-// standby's rows. The writes depend on nothing, and the session takes nothing from them.
+// startRetain renews the retention lease of every shard. The writes depend on nothing, and
+// the session takes nothing from them.
 func (n *entry) startRetain(op *Op) {
-	key := replica.LeaseKey
-	if op.Ticket.Lagging {
-		key = replica.StandbyLeaseKey
-	}
-	op.keys = append(op.keys, key)
+	op.keys = append(op.keys, replica.LeaseKey)
 	for shard := range n.shardsInUse {
 		op.parts = append(op.parts, part{shard: shard, end: 1})
 	}

@@ -82,16 +82,3 @@ func TestAnEvictionTakesNoValueFromAnotherReplica(t *testing.T) {
 		}
 	}
 }
-
-func TestAProbeTellsOfEvictionsAndLosses(t *testing.T) {
-	s, _ := activeReplica()
-	s.admit(remoteEntry(start-stamp.Second/2, 0, 3))
-	evictAll(t, s)
-	loss := wire.Loss{At: start - 100*ms, Hides: start - 100*ms}
-	s.noteLoss(1, loss)
-	s.watermark = stamp.Vector{start + ms, start + ms}
-	req := &wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Era: loss.At, Load: &wire.LoadOptions{Probe: true}}
-	if window := s.look(req).Miss.Window; window.Changed < start || window.Remembered != loss.Hides {
-		t.Errorf("after an eviction at %d and a loss at %d, a probe tells %+v", start, loss.Hides, window)
-	}
-}

@@ -2,16 +2,14 @@ package replica
 
 import (
 	"testing"
-
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-func TestALeaseForAStandbyOnlyDelaysThePurge(t *testing.T) {
+func TestALeasePutsOffThePurgeUntilItLapses(t *testing.T) {
 	s, _ := activeReplica()
 	lease := remoteEntry(start, 0, 0)
-	lease.Own(StandbyLeaseKey, nil)
+	lease.Own(LeaseKey, nil)
 	s.admit(lease)
-	if got := s.purgeable(start); got != start-mvcc.StandbyLag {
+	if got := s.purgeable(start); got != 0 {
 		t.Errorf("under the lease, the purge may go to %d", got)
 	}
 	if later := start + s.env.Tuning.Grace + 1; s.purgeable(later) != later {

@@ -23,6 +23,10 @@ type LoadOptions struct {
 	Release, Renew bool
 	// Probe asks for a description of the key even if it has a value, and not for that.
 	Probe bool
+	// Unused says that the row has been read already. A miss is then described only if the key has no
+	// history, or has a fill below the row's Revision.
+	Unused   bool
+	Revision mvcc.Revision
 }
 
 // Tends reports whether the read is only about a lease that its loader holds.
@@ -51,7 +55,8 @@ func (c *codec) loadOptions(options **LoadOptions) {
 	c.bytes(&o.Prefix, keyspace.MaxKeyBytes)
 	c.time(&o.Since)
 	c.uint(&o.Loader)
-	c.flags(&o.Release, &o.Probe, &o.Renew)
+	c.flags(&o.Release, &o.Probe, &o.Renew, &o.Unused)
+	c.uint((*uint64)(&o.Revision))
 	if c.reading {
 		o.Prefix = append([]byte(nil), o.Prefix...)
 	}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 var errDamaged = errors.New(`the row does not match its "crc32", so it has been damaged`)
 
 // checksum covers what an export keeps of a row: its key, value, deadline and any dispute.
-func checksum(row *client.Row) uint32 {
+func checksum(row *transfer.Row) uint32 {
 	head := binary.AppendVarint(nil, row.Expires.UnixMilli())
 	head = append(binary.AppendUvarint(head, uint64(len(row.Key))), row.Key...)
 	if row.Disputed {

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 func TestNoFlippedBitChangesARowOrGoesWithoutOne(t *testing.T) {
-	rows := []client.Row{
+	rows := []transfer.Row{
 		{Key: "hold", Value: []byte("12A"), Expires: time.UnixMilli(1799236800000)},
 		{Key: "\xff", Value: []byte("\xfe\x00")},
 	}

@@ -4,13 +4,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 func TestAnExportKeepsADisputeUnderItsChecksum(t *testing.T) {
 	var file strings.Builder
 	w := NewWriter(&file)
-	if w.Write(&client.Row{Key: "fare", Value: []byte("480"), Disputed: true}) != nil || w.Finish() != nil {
+	if w.Write(&transfer.Row{Key: "fare", Value: []byte("480"), Disputed: true}) != nil || w.Finish() != nil {
 		t.Fatal("the export was not written")
 	}
 	for text, sound := range map[string]bool{file.String(): true, strings.Replace(file.String(), `"disputed":true,`, "", 1): false} {

@@ -11,9 +11,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/textfile"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 // maxLineBytes has room for the largest value, with each byte escaped.
@@ -41,49 +41,42 @@ type line struct {
 var errUnfinished = errors.New(`the input lacks the last line of an export, {"exported": ROWS}, so it has been cut short`)
 
 // Read yields the row of each line that is not blank, and ends at the first error.
-func Read(input io.Reader) iter.Seq2[client.Row, error] { return read(input, nil) }
+func Read(input io.Reader) iter.Seq2[transfer.Row, error] { return read(input, false, (*line).row) }
+
+// ReadKeys is Read for lines that need no value. It yields only keys and groups.
+func ReadKeys(input io.Reader) iter.Seq2[transfer.Row, error] { return read(input, false, (*line).key) }
 
 // ReadExport is Read for what a Writer wrote. It ends with an error unless that is whole.
-func ReadExport(input io.Reader) iter.Seq2[client.Row, error] {
-	return ReadExportIf(input, func(time.Time) error { return nil })
+func ReadExport(input io.Reader) iter.Seq2[transfer.Row, error] {
+	return read(input, true, (*line).row)
 }
 
-// ReadExportIf is ReadExport, but asks admit before the first row of each export in the input.
-// The time is when that began, or zero if it does not say.
-func ReadExportIf(input io.Reader, admit func(began time.Time) error) iter.Seq2[client.Row, error] {
-	return read(input, admit)
-}
-
-// read takes a nil admit for rows that are no export.
-func read(input io.Reader, admit func(began time.Time) error) iter.Seq2[client.Row, error] {
-	export := admit != nil
-	return func(yield func(client.Row, error) bool) {
+func read(input io.Reader, export bool, rowOf func(*line) (transfer.Row, error)) iter.Seq2[transfer.Row, error] {
+	return func(yield func(transfer.Row, error) bool) {
 		lines := bufio.NewScanner(textfile.Decode(input))
 		lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 		number, parser := 1, newParser()
-		rows, whole, began := 0, false, time.Time{}
+		rows, whole := 0, false
 		for ; lines.Scan(); number++ {
 			text := bytes.TrimSpace(lines.Bytes())
 			if len(text) == 0 {
 				continue
 			}
 			l, err := parser.parse(text)
-			var row client.Row
+			var row transfer.Row
 			switch {
 			case err != nil:
 			case export && l.BeganMs != nil && rows == 0:
-				whole, began = false, time.UnixMilli(*l.BeganMs)
+				whole = false
 				continue
 			case export && l.BeganMs != nil:
 				err = errUnfinished
 			case !export || l.Exported == nil:
-				if row, err = l.row(); err == nil && export && rows == 0 {
-					err = admit(began)
-				}
+				row, err = rowOf(&l)
 			case *l.Exported != rows:
 				err = fmt.Errorf("the export had %d rows, but %d are here", *l.Exported, rows)
 			default:
-				rows, whole, began = 0, true, time.Time{}
+				rows, whole = 0, true
 				continue
 			}
 			if err != nil {
@@ -96,9 +89,9 @@ func read(input io.Reader, admit func(began time.Time) error) iter.Seq2[client.R
 			}
 		}
 		if lines.Err() != nil {
-			yield(client.Row{}, fmt.Errorf("line %d: %w", number, lines.Err()))
+			yield(transfer.Row{}, fmt.Errorf("line %d: %w", number, lines.Err()))
 		} else if export && !whole {
-			yield(client.Row{}, errUnfinished)
+			yield(transfer.Row{}, errUnfinished)
 		}
 	}
 }
@@ -127,14 +120,25 @@ func (p *parser) parse(text []byte) (l line, err error) {
 	return l, err
 }
 
-func (l *line) row() (row client.Row, err error) {
-	if (l.Key == nil) == (l.KeyBase64 == nil) || (l.Value == nil) == (l.ValueBase64 == nil) || string(l.Value) == "null" {
-		return row, errors.New(`a row needs a "key" and a "value"`)
+func (l *line) key() (row transfer.Row, err error) {
+	if (l.Key == nil) == (l.KeyBase64 == nil) {
+		return row, errors.New(`a line needs a "key"`)
 	}
-	row = client.Row{Key: string(l.KeyBase64), Value: l.Value, Revision: l.Rev, Group: string(l.Group), Disputed: l.Disputed}
+	row = transfer.Row{Key: string(l.KeyBase64), Group: string(l.Group)}
 	if l.Key != nil {
 		row.Key = string(*l.Key)
 	}
+	return row, nil
+}
+
+func (l *line) row() (row transfer.Row, err error) {
+	if row, err = l.key(); err != nil || (l.Value == nil) == (l.ValueBase64 == nil) || string(l.Value) == "null" {
+		return row, errors.New(`a row needs a "key" and a "value"`)
+	}
+	if l.Rev < 0 {
+		return row, fmt.Errorf("the revision is negative (%d)", l.Rev)
+	}
+	row.Value, row.Revision, row.Disputed = l.Value, l.Rev, l.Disputed
 	if l.ExpiresMs != nil {
 		row.Expires = time.UnixMilli(max(*l.ExpiresMs, 0))
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 // Writer writes an export.
@@ -40,7 +40,7 @@ type exportedLine struct {
 }
 
 // Write adds a row's key, value, deadline and any dispute, with their checksum.
-func (w *Writer) Write(row *client.Row) error {
+func (w *Writer) Write(row *transfer.Row) error {
 	l := exportedLine{Disputed: row.Disputed, CRC32: checksum(row)}
 	if utf8.ValidString(row.Key) {
 		l.Key = &row.Key

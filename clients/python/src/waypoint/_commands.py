@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -17,7 +17,7 @@ from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
-from ._warm import Progress, Row, Warmed, Warmer
+from ._warm import Keys, Progress, Warmed, Warmer, WarmLoader
 from ._words import MAX_KEYS, TTL, Value, check_atomic, key_word, px_option, revision_option, ttl_millis, value_word
 from .errors import WaypointError
 from .session import Past, Session
@@ -126,10 +126,10 @@ class Commands:
             raise WaypointError("INVALID", "get_or_load_rows takes a list of keys")
         return await Filler(self, renewer, ttl_millis(ttl), revised, "any").get(keys, group)
 
-    async def warm(self, rows: AsyncIterator[Row], ttl: TTL, age: float | None, progress: Progress | None) -> Warmed:
+    async def warm(self, keys: Keys, load: WarmLoader, ttl: TTL, group: Group, progress: Progress | None) -> Warmed:
         session = Session.current()
         await self._merger.before_call(session, self._merger.patience(quick=False))
-        return await Warmer(self.backend, session, px_option(ttl_millis(ttl)), progress).run(rows, age)
+        return await Warmer(self.backend, session, load, px_option(ttl_millis(ttl)), group).run(keys, progress)
 
     async def sync(self) -> None:
         await self._merger.sync(Session.current(), self._merger.patience(quick=False), "ALL")

@@ -48,11 +48,6 @@ def unseal(token: str) -> bytes | None:
     return body if seal(body) == token else None
 
 
-def latest_in(tokens: str) -> int:
-    """A time, in microseconds, that is at least every version which joined tokens have met."""
-    return max(int.from_bytes((unseal(part) or b"")[5:12], "little") for part in tokens.split("."))
-
-
 # XXH64 with the seed zero. The libraries for it are compiled, which is much to ask for the checksum of 40 bytes.
 
 _P1, _P2, _P3 = 0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9

@@ -1,142 +1,139 @@
-"""One call of warm."""
+"""One call of warm.
 
-import math
-import time
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import suppress
-from typing import NamedTuple
+It gets each batch's tickets before its rows are read, so a row loses to every write that it may not reflect.
+"""
 
-from ._clock import time_in
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, NoReturn
+
 from ._group import group_key, new_generation, prefix_option
 from ._io import Word
-from ._load import STANDBY_LAG
+from ._load import Group, Source
 from ._region import Backend
-from ._token import latest_in
 from ._words import Value, key_word, revision_option, value_word
 from .errors import WaypointError
 from .session import Session, join
 
-_BATCH_ROWS, _BATCH_BYTES = 512, 256 << 10
-_LOOK_BACK = 0.25  # how long before a dated row a change counts against it, since clocks disagree
-_CLOCK_DOUBT = 0.3  # a little over that
+_BATCH_KEYS, _BATCH_BYTES = 256, 256 << 10
 
 
-class Row(NamedTuple):
-    key: str
-    value: Value
-    revision: int = 0
-    group: str | None = None
+def Row(*_: object, **__: object) -> NoReturn:
+    """Tells a program that gives rows to `warm` how to upgrade."""
+    raise WaypointError("INVALID", "warm no longer takes rows; call warm(keys, load), as for get_or_load_rows")
 
 
 class Warmed(NamedTuple):
     cached: int = 0
-    """Rows that were filled, or whose keys had values already."""
+    """Keys that were filled, or had values already."""
     skipped: int = 0
-    """Rows that may be outdated by a write, an invalidation or a revision, or that repeat a key."""
+    """Keys that have no row, or one below a revision that the cache knows of, or are repeated."""
 
 
 Progress = Callable[[Warmed], None]
+Keys = Iterable[str] | AsyncIterable[str]
+WarmedRows = Mapping[str, tuple[Value, int]]
+WarmLoader = Callable[[Source, list[str]], Awaitable[WarmedRows]]
 
 
-class _Fill(NamedTuple):
-    revision: int
-    words: list[Word]
+def no_loader(source: Source, keys: list[str]) -> NoReturn:
+    """The default loader of `warm`, so that a call without one is told how to upgrade."""
+    Row()
+
+
+class _Miss(NamedTuple):
+    generation: bytes
+    token: str
+    ticket: bytes
 
 
 class Warmer:
-    def __init__(self, backend: Backend, session: Session, expiry: Sequence[Word], progress: Progress | None) -> None:
-        self._backend, self._session, self._expiry, self._progress = backend, session, expiry, progress
-        # It goes with every row, so that none waits for another.
+    def __init__(
+        self, backend: Backend, session: Session, load: WarmLoader, expiry: Sequence[Word], group: Group
+    ) -> None:
+        self._backend, self._session, self._load, self._expiry, self._group = backend, session, load, expiry, group
+        # Every batch begins from it, so that none waits for another.
         self._start = join(session._branches(), backend.several_clusters)
-        self._end = self._start  # it covers the rows so far
-        self._read_at, self._ticket = 0.0, ""  # when the rows were current, and that as servers are told it
-        self._generations: dict[str, bytes | None] = {}
-        self._cached = self._rows = 0
+        self._tokens = {self._start}  # they cover the replies so far
 
-    async def run(self, rows: AsyncIterator[Row], age: float | None) -> Warmed:
-        if age is not None and not 0 <= age < math.inf:
-            raise WaypointError("INVALID", f"the age is {age}; it must be zero or more seconds")
-        called = time.monotonic()
-        past = await self._end_of_past() if age == 0 else 0
-        if age is None:
-            with suppress(WaypointError):  # a shard that missed it refuses the rows that it cannot judge
-                await self._backend.run(["WP.RETAIN", "STANDBY"])
-        if not age:  # the pause keeps what was written or forgotten before the call from counting against it
-            await self._backend.sleep(_CLOCK_DOUBT)
-        self._read_at = await self._backend.now() - (age or 0)
-        if age == 0:  # the rows may have been read before the pause, so every change since the call must count
-            since = max(self._read_at - (time.monotonic() - called), past + 2e-6)
-            self._read_at = min(self._read_at, since + _LOOK_BACK)
-        self._ticket = f"{'~' if age is None else '@'}{math.floor(self._read_at * 1e6)}"
-        if age is None:
-            self._read_at -= STANDBY_LAG
-        batch: dict[bytes, _Fill] = {}  # two rows of a key that raced would cancel each other
-        size = 0
+    async def run(self, keys: Keys, progress: Progress | None) -> Warmed:
+        if isinstance(keys, str):
+            raise WaypointError("INVALID", "warm takes a list of keys")
+        totals, end = Warmed(), self._start
         try:
-            async for row in rows:
-                self._rows += 1
-                generation = await self._generation_of(row.group) if row.group else b""
-                if generation is None:
-                    continue
-                value = value_word(generation + value_word(row.value))
-                options = [*prefix_option(generation), *self._expiry, *revision_option(row.revision)]
-                key = key_word(row.key)
-                if key not in batch or batch[key].revision < row.revision:
-                    batch[key] = _Fill(row.revision, [*self._fill(key, value, self._start), *options])
-                size += len(value)
-                if len(batch) == _BATCH_ROWS or size >= _BATCH_BYTES:
-                    await self._flush(batch)
-                    batch, size = {}, 0
-            return await self._flush(batch)
+            async for batch in _batches(keys):
+                cached = await self._warm(list(dict.fromkeys(batch)))
+                end = (await self._backend.run(["WP.MERGE", join(list(self._tokens))])).decode()
+                self._tokens = {end}
+                totals = Warmed(totals.cached + cached, totals.skipped + len(batch) - cached)
+                if progress:
+                    progress(totals)
         finally:
-            self._session.merge(self._end)
-
-    async def _end_of_past(self) -> float:
-        """The time of the session's latest version, which this client's clock may be short of.
-
-        It is zero if that is a fast clock's, and so ahead of a server's too. With no answer, more rows are skipped.
-        """
-        latest = latest_in(self._start) / 1e6
-        if latest <= await self._backend.now():
-            return latest
-        with suppress(WaypointError):
-            if latest <= time_in(await self._backend.run(["TIME"])):
-                return latest
-        return 0
-
-    def _fill(self, key: bytes, value: bytes, token: str) -> list[Word]:
-        return ["WP.FILL", key, value, token, self._ticket]
-
-    async def _flush(self, batch: dict[bytes, _Fill]) -> Warmed:
-        self._cached += await self._send([fill.words for fill in batch.values()])
-        totals = Warmed(self._cached, self._rows - self._cached)
-        if self._progress:
-            self._progress(totals)
+            self._session.merge(end)
         return totals
 
-    async def _send(self, fills: Sequence[Sequence[Word]]) -> int:
-        """Returns how many were not outdated."""
-        tokens: set[str] = set()
-        filled = 0
-        for reply in await self._backend.run_all(fills):
+    async def _warm(self, keys: list[str]) -> int:
+        """Returns how many of the keys had values, or were given them."""
+        misses = await self._look_up(keys)
+        rows = await self._load("primary", list(misses)) if misses else {}
+        cached, size = len(keys) - len(misses), 0
+        fills: list[list[Word]] = []
+        for key, miss in misses.items():
+            if key not in rows:
+                continue
+            value = value_word(miss.generation + value_word(rows[key][0]))
+            options = [*self._expiry, *revision_option(rows[key][1] or None)]
+            fills.append(["WP.FILL", key_word(key), value, miss.token, miss.ticket, *options])
+            size += len(value)
+            if size >= _BATCH_BYTES:
+                cached, fills, size = cached + len(await self._send(fills)), [], 0
+        return cached + len(await self._send(fills))
+
+    async def _look_up(self, keys: list[str]) -> dict[str, _Miss]:
+        groups = [self._group(key) if callable(self._group) else self._group for key in keys]
+        generations = {group: await self._generation_of(group) for group in set(groups)}
+        loads: list[list[Word]] = []
+        for key, group in zip(keys, groups, strict=True):
+            generation, past = generations[group]
+            loads.append(["WP.LOAD", key_word(key), past, *prefix_option(generation)])
+        return {
+            key: _Miss(generations[group][0], join([token.decode()]), ticket)
+            for key, group, (token, _, ticket) in zip(keys, groups, await self._send(loads), strict=True)
+            if ticket
+        }
+
+    async def _generation_of(self, group: str | None) -> tuple[bytes, str]:
+        """A group's generation, which is started if there is none, and a token that covers it."""
+        if not group:
+            return b"", self._start
+        token, generation, ticket = await self._backend.run(["WP.LOAD", group_key(group), self._start])
+        if generation is None:
+            generation = new_generation(await self._backend.now())
+            token = await self._backend.run(["WP.FILL", group_key(group), generation, join([token.decode()]), ticket])
+        return generation, join([token.decode()])
+
+    async def _send(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        """Returns the replies, but for those that are STALE."""
+        replies = []
+        for reply in await self._backend.run_all(commands):
             if not isinstance(reply, WaypointError):
-                tokens.update(reply.decode().split("."))
-                filled += 1
+                self._tokens.update((reply[0] if isinstance(reply, list) else reply).decode().split("."))
+                replies.append(reply)
             elif reply.code != "STALE":
                 raise reply
-        self._end = (await self._backend.run(["WP.MERGE", join([self._end, *tokens])])).decode()
-        return filled
+        return replies
 
-    async def _generation_of(self, group: str) -> bytes | None:
-        """A group's generation, unless the group has been invalidated since the rows were read.
 
-        A fill of its key tells that, and starts a generation if there is none. The second covers the one found.
-        """
-        if group not in self._generations:
-            key, own, found = group_key(group), new_generation(self._read_at - _CLOCK_DOUBT), None
-            if await self._send([self._fill(key, own, self._start)]):
-                token, found = await self._backend.run(["WP.GET", key, join([self._end])])
-                self._end = token.decode()
-            current = found and await self._send([self._fill(key, own, join([self._end]))])
-            self._generations[group] = found if current else None
-        return self._generations[group]
+async def _batches(keys: Keys) -> AsyncIterator[list[str]]:
+    batch: list[str] = []
+    async for key in keys if isinstance(keys, AsyncIterable) else _pulled(keys):
+        batch.append(key)
+        if len(batch) == _BATCH_KEYS:
+            yield batch
+            batch = []
+    if batch:
+        yield batch
+
+
+async def _pulled(keys: Iterable[str]) -> AsyncIterator[str]:
+    for key in keys:
+        yield key

@@ -2,7 +2,7 @@
 
 import copy
 import ssl
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
 
 from . import _homes
@@ -18,7 +18,7 @@ from ._message import MessageId
 from ._region import Region
 from ._server import Credentials
 from ._stamps import stamped
-from ._warm import Progress, Row, Warmed
+from ._warm import Keys, Progress, Warmed, WarmedRows, WarmLoader, no_loader
 from ._words import TTL, Value
 from .errors import WaypointError
 from .session import Session
@@ -185,21 +185,25 @@ class Client(_Base):
         return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread))
 
     def warm(
-        self, rows: Iterable[Row], ttl: TTL = None, *, age: float | None = None, progress: Progress | None = None
+        self,
+        keys: Iterable[str],
+        load: Callable[[Source, list[str]], WarmedRows] = no_loader,
+        ttl: TTL = None,
+        *,
+        group: Group = None,
+        progress: Progress | None = None,
+        age: None = None,  # taken only so that an old call is told how to upgrade
     ) -> Warmed:
         """Fills the cache in bulk.
 
-        Each row loses to every write, delete or invalidation that came after it was read, and replaces no value. `age`
-        says by how many seconds the rows may be behind the primary when this is called. Without it they may be
-        from a standby, so those that were written or invalidated in the last minute are skipped. Once the rows are a
-        minute old this fails with BADID: warm a larger table a range at a time.
+        It calls `load` for a batch of missing keys at a time, always with "primary". That must read the rows then, and
+        answer within a minute: each row loses to the writes, deletes and invalidations that were made after the call.
         """
 
-        async def pulled() -> AsyncIterator[Row]:
-            for row in rows:
-                yield row
+        async def loaded(source: Source, missing: list[str]) -> WarmedRows:
+            return load(source, missing)
 
-        return finish(self._commands.warm(pulled(), ttl, age, progress))
+        return finish(self._commands.warm(keys, loaded, ttl, group, progress))
 
     def close(self) -> None:
         finish(self._close())
@@ -269,9 +273,16 @@ class AsyncClient(_Base):
         return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task)
 
     async def warm(
-        self, rows: AsyncIterable[Row], ttl: TTL = None, *, age: float | None = None, progress: Progress | None = None
+        self,
+        keys: Keys,
+        load: WarmLoader = no_loader,
+        ttl: TTL = None,
+        *,
+        group: Group = None,
+        progress: Progress | None = None,
+        age: None = None,
     ) -> Warmed:
-        return await self._commands.warm(aiter(rows), ttl, age, progress)
+        return await self._commands.warm(keys, load, ttl, group, progress)
 
     async def close(self) -> None:
         await self._close()

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A fill is safe because its ticket was given before its row was read. A file's row was read first.
+// But a key that has never been written would have got the same ticket at any earlier time, so it
+// may take the row. A replica knows that only while it has forgotten nothing: once it has purged a
+// tombstone, copied a replica that had, or lost writes, a key with no record may have had any.
+
+// takesOldRow reports whether a file's row gets a ticket, as it does if its key has no history.
+// A row may also replace a fill whose revision proves that to be older.
+func (s *Replica) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, reply *wire.Reply, miss *mvcc.Miss) bool {
+	shown, _ := s.store.Find(hash, req.Keys[0], view)
+	switch {
+	case len(reply.Marks) > 0:
+		return false
+	case reply.Values[0].Found && mvcc.FilledBelow(&shown, req.Load.Revision):
+		reply.Values[0] = wire.Value{}
+		return true
+	case miss.Version != stamp.Version{} || miss.Seen.Max() != 0:
+		return false
+	}
+	miss.Forgetful = s.forgetful()
+	return true
+}
+
+// forgetful reports whether some key may have had writes of which the replica has no record.
+func (s *Replica) forgetful() bool { return s.store.Forgot || s.lastLoss() != 0 }
+
+// noteForgotten records that the replica lacks history which it did not purge itself. A purge
+// needs no such record, since the journal keeps the tombstone until the next checkpoint's Meta.
+func (s *Replica) noteForgotten() {
+	if !s.store.Forgot {
+		s.store.Forgot = true
+		s.saveMeta()
+	}
+}

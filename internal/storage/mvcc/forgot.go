@@ -1,0 +1,34 @@
+package mvcc
+
+import (
+	"cmp"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// forgetting tells whether a key with no record has never had one.
+type forgetting struct {
+	// Forgot says that the tombstone of some client's key has been purged. Only Clear unsets it.
+	Forgot bool
+	// firstLapse is the earliest of those that have left the table, for the archive or for good.
+	firstLapse stamp.Time
+}
+
+// noteLeaving is told of each tombstone that leaves the table.
+func (s *Store) noteLeaving(key []byte, tombstone *Record) {
+	if !s.Forgot && !keyspace.Reserved(key) {
+		s.firstLapse = min(cmp.Or(s.firstLapse, stamp.Never), max(Lapse(tombstone), 1))
+		s.notePurge()
+	}
+}
+
+// notePurge must be called whenever tombstones are dropped up to Limits.Purge.
+func (s *Store) notePurge() {
+	s.Forgot = s.Forgot || s.firstLapse != 0 && s.firstLapse <= s.Limits.Purge
+}
+
+// FilledBelow reports whether r is a fill whose row has a lower revision than this.
+func FilledBelow(r *Record, revision Revision) bool {
+	return r.Flags == Filled && historyOf(r).revision.Below(revision)
+}

@@ -1,0 +1,56 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+)
+
+// doAll is do for commands that are sent together, and may be sent again. STALE is left in its reply.
+func (r *region) doAll(ctx context.Context, commands [][]string) ([]valkey.ValkeyResult, error) {
+	replies := make([]valkey.ValkeyResult, len(commands))
+	unanswered := make([]int, len(commands))
+	for i := range unanswered {
+		unanswered[i] = i
+	}
+	for giveUp := time.Now().Add(patience); len(unanswered) > 0; r.moveOn() {
+		var err error
+		if unanswered, err = r.askAll(ctx, commands, unanswered, replies); err == nil {
+			break
+		}
+		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
+			words := commands[unanswered[0]]
+			return nil, fmt.Errorf("%s %.100q at %s: %w", words[0], words[1], r.addr(), err)
+		}
+	}
+	return replies, nil
+}
+
+// askAll sends the commands at some places once. It returns the places of those that failed, and why the first did.
+func (r *region) askAll(ctx context.Context, commands [][]string, places []int, replies []valkey.ValkeyResult) (failed []int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := r.connect(ctx); err != nil {
+		return places, err
+	}
+	built := make([]valkey.Completed, len(places))
+	for i, at := range places {
+		built[i] = r.build(commands[at])
+	}
+	for i, reply := range r.conn.DoMulti(ctx, built...) {
+		switch refused := reply.Error(); {
+		case refused == nil || stale(refused):
+			replies[places[i]] = reply
+		case final(refused):
+			return places[i:], refused
+		default:
+			failed, err = append(failed, places[i]), cmp.Or(err, refused)
+		}
+	}
+	return failed, err
+}

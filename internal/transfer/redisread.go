@@ -1,0 +1,140 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+)
+
+const (
+	// Replies count against a source's maxmemory, so a full one evicts as much as it is asked for at once.
+	scanKeys, replyBytes = 512, 64 << 10
+	// maxRereads bounds the reads of a key whose TTL keeps changing.
+	maxRereads = 20
+	// What PTTL gives for a key with no TTL, and for none.
+	noTTL, noKey = -1, -2
+)
+
+// timedSink takes rows whose deadlines are early by up to slack.
+type timedSink func(rows []Row, slack time.Duration) error
+
+// scan lists the server's keys, as rows with no values.
+func (w *walk) scan(ctx context.Context, sink Sink) error {
+	for cursor := uint64(0); ; {
+		step, err := w.do(ctx, w.server.B().Scan().Cursor(cursor).Match(w.Match).Count(scanKeys).Build())[0].AsScanEntry()
+		if err != nil {
+			return err
+		}
+		keys := make([]Row, len(step.Elements))
+		for i, key := range step.Elements {
+			keys[i].Key = key
+		}
+		if err, cursor = sink(keys), step.Cursor; cursor == 0 || err != nil {
+			return err
+		}
+	}
+}
+
+// read asks for the values' sizes first, so that it never fetches much at once.
+func (w *walk) read(ctx context.Context, keys []Row, sink timedSink) error {
+	var commands []valkey.Completed
+	for i := range keys {
+		commands = append(commands, w.server.B().Strlen().Key(keys[i].Key).Build())
+	}
+	var page []string
+	var bytes int64
+	for i, reply := range w.do(ctx, commands...) {
+		size, err := reply.AsInt64()
+		switch key := keys[i].Key; {
+		case refusedAs(err, "MOVED"): // a resharding left it behind, so no client can read it; primary checks the slots
+		case refusedAs(err, "WRONGTYPE") || size > keyspace.MaxValueBytes || !fits(&keys[i]):
+			w.leaveOut(key)
+		case err != nil:
+			return err
+		default:
+			page, bytes = append(page, key), bytes+size
+		}
+		if bytes >= replyBytes {
+			if err := w.fetch(ctx, page, sink); err != nil {
+				return err
+			}
+			page, bytes = page[:0], 0
+		}
+	}
+	return w.fetch(ctx, page, sink)
+}
+
+func (w *walk) fetch(ctx context.Context, keys []string, sink timedSink) (err error) {
+	for try := 0; len(keys) > 0 && err == nil; try++ {
+		if try == maxRereads {
+			return fmt.Errorf("the TTL of %.100q kept changing while it was read; run this again", keys[0])
+		}
+		keys, err = w.fetchOnce(ctx, keys, sink)
+	}
+	return err
+}
+
+// fetchOnce reads each value between two readings of its TTL, and returns the keys for which those differ.
+// A transaction would be simpler, but a full Redis 7.0 refuses it.
+func (w *walk) fetchOnce(ctx context.Context, keys []string, sink timedSink) (changed []string, err error) {
+	const perKey = 3
+	var commands []valkey.Completed
+	for _, key := range keys {
+		b := w.server.B()
+		commands = append(commands, b.Pttl().Key(key).Build(), b.Get().Key(key).Build(), b.Pttl().Key(key).Build())
+	}
+	replies, asked, slack := w.timed(ctx, commands)
+	page := make([]Row, 0, len(keys))
+	for i, key := range keys {
+		before, beforeErr := replies[perKey*i].AsInt64()
+		value, err := replies[perKey*i+1].AsBytes()
+		ttl, ttlErr := replies[perKey*i+2].AsInt64()
+		switch {
+		case valkey.IsValkeyNil(err): // gone since the scan
+		case refusedAs(err, "WRONGTYPE") || len(value) > keyspace.MaxValueBytes || ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
+			w.leaveOut(key)
+		case beforeErr != nil || err != nil || ttlErr != nil:
+			return nil, errors.Join(fmt.Errorf("%.100q could not be read", key), beforeErr, err, ttlErr)
+		case ttl != before && (ttl < 0 || ttl > before || before-ttl > slack.Milliseconds()), ttl == noKey:
+			changed = append(changed, key)
+		case ttl == noTTL:
+			page = append(page, Row{Key: key, Value: value})
+		default:
+			page = append(page, Row{Key: key, Value: value, Expires: time.UnixMilli(asked.UnixMilli() + ttl)})
+		}
+	}
+	return changed, sink(page, slack)
+}
+
+// retimed returns the keys that are not known to have their rows' deadlines still, even if it fails.
+func (w *walk) retimed(ctx context.Context, rows []Row, slack time.Duration) (changed []string, err error) {
+	commands := make([]valkey.Completed, len(rows))
+	for i := range rows {
+		commands[i] = w.server.B().Pttl().Key(rows[i].Key).Build()
+	}
+	replies, asked, ownSlack := w.timed(context.WithoutCancel(ctx), commands)
+	for i := range rows {
+		ttl, ttlErr := replies[i].AsInt64()
+		same := ttl == noTTL
+		if deadline := rows[i].Expires; !deadline.IsZero() {
+			later := ttl - (deadline.UnixMilli() - asked.UnixMilli())
+			same = ttl >= 0 && later <= slack.Milliseconds() && -later <= ownSlack.Milliseconds()
+		}
+		if !same || ttlErr != nil {
+			changed, err = append(changed, rows[i].Key), cmp.Or(err, ttlErr)
+		}
+	}
+	return changed, err
+}
+
+func (w *walk) leaveOut(key string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.leftOut.add(key)
+}
