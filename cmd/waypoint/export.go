@@ -121,7 +121,7 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	}
 	opts.Check = func(ctx context.Context, id topology.NodeID) error { return showsDate(ctx, asker, m, id, date) }
 	if hasHoles(reports) {
-		opts.Uneven, opts.Warn = m.Regions[r].Nodes, printWarning
+		opts.Uneven = m.Regions[r].Nodes
 	}
 	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
 }

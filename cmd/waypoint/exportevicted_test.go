@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -40,31 +39,26 @@ func TestAnExportHasTheValuesThatOnlyOneReplicaHasKept(t *testing.T) {
 		do(0, "SET", fmt.Sprint("page:", i), ballast)
 	}
 
-	check := func(living ...int) (out string) {
-		testutil.Eventually(t, "the export ends well", func() bool {
-			var err error
-			out, err = waypoint(t, "export", "--dir", cluster.Dir(), "--match", "fare:*")
-			return err == nil
-		})
-		kept := 0
-		for i := range fares {
-			key := fmt.Sprint("fare:", i)
-			if !slices.Contains(living, i%len(conns)) || do(i, "GET", key) != "$455" {
-				continue
-			}
-			kept++
-			if rows := strings.Count(out, `"`+key+`"`); rows != 1 {
-				t.Errorf("with %d nodes, the export has %d rows for %s", len(living), rows, key)
-			}
+	var out string
+	testutil.Eventually(t, "the export ends well", func() bool {
+		var err error
+		out, err = waypoint(t, "export", "--dir", cluster.Dir(), "--match", "fare:*")
+		return err == nil
+	})
+	kept := 0
+	for i := range fares {
+		key := fmt.Sprint("fare:", i)
+		if do(i, "GET", key) != "$455" {
+			continue
 		}
-		if kept == 0 {
-			t.Error("no node has kept a fare")
+		kept++
+		if rows := strings.Count(out, `"`+key+`"`); rows != 1 {
+			t.Errorf("the export has %d rows for %s", rows, key)
 		}
-		return out
 	}
-	check(0, 1, 2)
+	if kept == 0 {
+		t.Error("no node has kept a fare")
+	}
 	cluster.Fault("kill " + nodes[2].Name)
-	if out := check(0, 1); !strings.Contains(out, "may be left out: SCAN at "+nodes[2].Addr) {
-		t.Errorf("no warning names the dead node:\n%s", out)
-	}
+	wantFailure(t, "SCAN at "+nodes[2].Addr, "export", "--dir", cluster.Dir(), "--match", "fare:*")
 }

@@ -95,12 +95,10 @@ func (l *listing) step(ctx context.Context, shards shardRange, match string, giv
 
 type scanner struct {
 	listings []*listing
-	// passOver is told of a holder that has failed, and is asked no more.
-	passOver func(topology.NodeID, error)
 }
 
-func newScanner(opts Region, passOver func(topology.NodeID, error), turn int) *scanner {
-	s := &scanner{listings: []*listing{{region: region{opts: opts, turn: turn}}}, passOver: passOver}
+func newScanner(opts Region, turn int) *scanner {
+	s := &scanner{listings: []*listing{{region: region{opts: opts, turn: turn}}}}
 	for _, n := range opts.Uneven {
 		opts.Addrs = []string{n.Addr}
 		s.listings = append(s.listings, &listing{region: region{opts: opts, alone: true}, holder: n.ID})
@@ -125,19 +123,11 @@ func (s *scanner) scan(ctx context.Context, shards shardRange, match string, sin
 			return nil
 		}
 		maps.DeleteFunc(given, func(_ string, end position) bool { return end.compare(l.at) <= 0 })
-		var sinkErr error
-		err := l.step(ctx, shards, match, given, func(rows []Row) error {
-			sinkErr = sink(rows)
-			return sinkErr
-		})
-		if err == nil {
-			continue
-		}
-		if !l.alone || sinkErr != nil || ctx.Err() != nil {
+		err := l.step(ctx, shards, match, given, sink)
+		if err != nil && l.alone {
+			return fmt.Errorf("%w; with evict, an export needs every node, since each keeps different keys", err)
+		} else if err != nil {
 			return err
 		}
-		l.hangUp()
-		s.listings = slices.DeleteFunc(s.listings, func(o *listing) bool { return o == l })
-		s.passOver(l.holder, fmt.Errorf("keys that only one node has kept may be left out: %w", err))
 	}
 }

@@ -46,20 +46,11 @@ func scanRegion(ctx context.Context, opts Region, m *topology.Map, match string,
 		defer mu.Unlock()
 		return sink(page)
 	}
-	failed := map[topology.NodeID]bool{}
-	passOver := func(holder topology.NodeID, err error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if !failed[holder] {
-			failed[holder] = true
-			opts.Warn(err.Error())
-		}
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	count := min(scanners, m.Shards)
 	for i := range count {
 		group.Go(func() error {
-			nodes := newScanner(opts, passOver, i)
+			nodes := newScanner(opts, i)
 			defer nodes.hangUp()
 			first, last := keyspace.Shard(i*m.Shards/count), keyspace.Shard((i+1)*m.Shards/count-1)
 			for _, set := range m.Scopes.InUse() {
@@ -84,9 +75,8 @@ type Region struct {
 	// Check, unless nil, may refuse the node that a new connection has reached.
 	Check func(context.Context, topology.NodeID) error
 	// Uneven are the nodes that may have values which their peers lack. An export reads each
-	// of them, and calls Warn about any that fails.
+	// of them, and fails if one does.
 	Uneven []topology.Node
-	Warn   func(string)
 }
 
 var (
