@@ -2,7 +2,10 @@
 
 import asyncio
 import io
+import ssl
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from functools import partial
+from pathlib import Path
 from queue import SimpleQueue
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
@@ -14,7 +17,7 @@ from conftest import Cluster, Serve, fails
 from scripted import node
 
 import waypoint.requests
-from waypoint import HEADER, AsyncClient, Change, Client, Session, WaypointError, asgi, wsgi
+from waypoint import HEADER, AsyncClient, Change, Client, MessageId, Session, WaypointError, asgi, wsgi
 from waypoint._resp import Word
 from waypoint.httpx import AsyncTransport
 from waypoint.testing import Fake
@@ -98,6 +101,23 @@ def test_caller_in_another_region_keeps_up(cluster: Cluster, serve: Serve) -> No
         for fare in app.follow(waypoint.requests.session(west), serve(wsgi.Middleware(app))):
             assert west.get("streams:far") == fare
     asyncio.run(oldest.close())
+
+
+def test_streams_and_messages_cover_two_clusters(cluster: Cluster, serve: Serve) -> None:
+    keys, connect = Path(cluster.keys), partial(Client, timeout=PATIENCE, several_clusters=True)
+    password, tls = (keys / "client-password").read_text().strip(), ssl.create_default_context(cafile=keys / "ca.pem")
+    with (
+        connect(cluster.addrs) as east,
+        connect([cluster.secured], password=password, tls=tls) as other,
+        connect([cluster.west]) as west,
+    ):
+        app = Repricing(east, other, key="streams:both")
+        for fare in app.follow(waypoint.requests.session(west), serve(wsgi.Middleware(app))):
+            assert (other.get("streams:both"), west.get("streams:both")) == (fare, fare)
+        write_id = MessageId(west.message_headers(), step=0)
+        for cache in (other, west):
+            cache.set("streams:both", "by message", write_id=write_id)
+            assert cache.get("streams:both") == b"by message"
 
 
 def test_browser_keeps_up_with_an_event_stream(fake: Fake, serve: Serve) -> None:
@@ -189,10 +209,11 @@ def test_asgi_callee_keeps_up_with_a_streamed_request(fake: Fake) -> None:
 
     async def body() -> AsyncIterator[bytes]:
         for fare in FARES:
-            await fake.async_client.set("fare", fare)
+            await own.set("fare", fare)
             yield fare
-        await fake.async_client.set("fare", "last")
+        await own.set("fare", "last")
 
+    own = fake.async_client.using(Session.current())  # this transport has the callee pull the body
     caller = httpx.AsyncClient(transport=AsyncTransport(fake.async_client, httpx.ASGITransport(asgi.Middleware(app))))
     assert asyncio.run(caller.post("http://shop/", content=body())).text == "last"
 
