@@ -16,7 +16,9 @@ Each entry records one decision, with the problem, the options with their number
 | [scopes](scopes.md) | keeping some keys in some regions alone | open |
 | [hot-key-copies](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
 | [clock-under-queues](clock-under-queues.md) | keeping cluster time while links queue | current |
-| [wrong-wall-clocks](wrong-wall-clocks.md) | wrong clocks and suspended machines | current |
+| [wrong-wall-clocks](wrong-wall-clocks.md) | wrong clocks and suspended machines | replaced in part by [waiting-for-witnesses](waiting-for-witnesses.md) |
+| [a-barrier-for-streams](a-barrier-for-streams.md) | marks, polls and pins, and their cost | current |
+| [servers-stamp-messages](servers-stamp-messages.md) | why a server dates each message | current |
 
 ## Commands
 
@@ -32,11 +34,13 @@ Each entry records one decision, with the problem, the options with their number
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
 | [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current, but [digests are longer](rows-with-one-digest.md) |
-| [disputed-writes](disputed-writes.md) | a write that races a load | current, with rules for [no revision](rows-with-no-revision.md) and [leading IDs](leading-ids-and-disputes.md) |
+| [disputed-writes](disputed-writes.md) | a write that races a load | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
-| [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current, but [the window is checked whole](bulk-fills-and-their-window.md) |
+| [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | replaced in part by [tickets-before-rows](tickets-before-rows.md) |
 | [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
 | [reading-a-redis-cluster](reading-a-redis-cluster.md) | a migration that misses no shard | current |
+| [one-judge-of-late-writes](one-judge-of-late-writes.md) | one function for abandoned plain writes | current |
+| [tickets-before-rows](tickets-before-rows.md) | why bulk fills get their tickets first | current |
 
 ## Clients
 
@@ -49,14 +53,18 @@ Each entry records one decision, with the problem, the options with their number
 | [own-region](own-region.md) | which servers may answer a read with no token | current |
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
 | [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current, but [an ID that may have landed stays](unseen-suspensions.md) |
-| [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current, but late calls are replaced by [calls-after-the-header](calls-after-the-header.md) |
+| [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | replaced in part by [streams-by-marks](streams-by-marks.md) |
 | [cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
-| [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | its layout is replaced by [messages-that-shared-an-id](messages-that-shared-an-id.md) |
+| [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | replaced in part by [servers-stamp-messages](servers-stamp-messages.md) |
 | [two-clusters](two-clusters.md) | several clusters in one token | current, but [only with an option](the-wrong-cluster.md) |
-| [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | current |
+| [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | replaced by [python-never-guesses](python-never-guesses.md) |
 | [one-module](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |
 | [python-client](python-client.md) | one core for blocking and asyncio calls | current |
 | [fakes-and-spans](fakes-and-spans.md) | fakes that show a dropped token | current |
+| [streams-by-marks](streams-by-marks.md) | carrying a stream's session without trailers | current |
+| [handles-in-nodejs](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
+| [python-never-guesses](python-never-guesses.md) | sessions in generators, and Django's logout | current |
+| [python-threads-beside-far-calls](python-threads-beside-far-calls.md) | a profile, and three trials that were not kept | open |
 
 ## Storage and memory
 
@@ -111,12 +119,14 @@ Each entry records one decision, with the problem, the options with their number
 | [eras](eras.md) | telling old sessions from new without a clock | current |
 | [after-a-loss](after-a-loss.md) | what is shown once writes are lost | current, but [less is hidden](what-a-loss-spares.md) and [writers are told](writers-after-a-loss.md) |
 | [backups](backups.md) | disks that are whole, and old | open |
-| [copied-journals](copied-journals.md) | telling a backup from a loss of power | open, but [closed for `always`](snapshots-with-sync-always.md) |
+| [copied-journals](copied-journals.md) | telling a backup from a loss of power | replaced in part by [waiting-for-witnesses](waiting-for-witnesses.md) |
 | [a-replica-that-resumes-late](a-replica-that-resumes-late.md) | a third replica that returns after a restore | current |
 | [holes-in-recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open, but its [16 restarts](many-restarts.md) are fixed |
-| [asking-before-hiding](asking-before-hiding.md) | asking what depends on a loss before hiding values | open |
+| [asking-before-hiding](asking-before-hiding.md) | asking what depends on a loss before hiding values | replaced in part by [waiting-for-witnesses](waiting-for-witnesses.md) |
 | [commit-before-reply](commit-before-reply.md) | a write that only its coordinator kept through a restore | current |
 | [reading-through-a-reunion](reading-through-a-reunion.md) | a stale read and needless refusals as a restored region rejoins | current; its [early `recover`](recovering-under-a-restored-map.md) is fixed |
+| [waiting-for-witnesses](waiting-for-witnesses.md) | which groups wait, and what ends the wait | current |
+| [upgrading-what-cannot-be-proved](upgrading-what-cannot-be-proved.md) | 4eca8de's killed journals, and its readers' tokens | current |
 
 ## Membership and operation
 
@@ -135,6 +145,8 @@ Each entry records one decision, with the problem, the options with their number
 | [naming-a-sick-node](naming-a-sick-node.md) | a node that stalls, and looked healthy | current |
 | [explaining-a-loss](explaining-a-loss.md) | how `LOST`, status and `waypoint token` give the cause | current |
 | [counting-commands](counting-commands.md) | cheap counters and a slow log | current |
+| [only-an-operator-founds](only-an-operator-founds.md) | why `waypoint init` is a command | current |
+| [a-retirement-waits-for-the-operator](a-retirement-waits-for-the-operator.md) | giving up values only with `--accept-loss` | current |
 
 ## Speed and overload
 
@@ -183,12 +195,12 @@ Each entry records one decision, with the problem, the options with their number
 | [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | what the last sweeps of the simulator found | open |
 | [settled-while-out-of-office](settled-while-out-of-office.md) | a resumed replica showed a write that was not secure | current |
 | [acknowledged-by-a-redelivery](acknowledged-by-a-redelivery.md) | a plain read missed a write that only a peer had confirmed | current |
-| [a-gap-that-newcomers-copied](a-gap-that-newcomers-copied.md) | moves and rebuilds before a retirement emptied a survivor's shard | current |
+| [a-gap-that-newcomers-copied](a-gap-that-newcomers-copied.md) | moves and rebuilds before a retirement emptied a survivor's shard | replaced in part by [a-retirement-waits-for-the-operator](a-retirement-waits-for-the-operator.md) |
 | [an-aggregator-that-heard-only-itself](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | open |
 | [dependents-that-came-with-a-copy](dependents-that-came-with-a-copy.md) | an inquest overlooked the writes of rebuilt nodes | current |
 | [a-redelivery-after-two-fills](a-redelivery-after-two-fills.md) | a needless `STALE` for a message | current |
 | [a-claim-in-a-far-snapshot](a-claim-in-a-far-snapshot.md) | a forged time that reached honest sessions through a scope | current |
-| [needless-stale-for-bulk-fills](needless-stale-for-bulk-fills.md) | two causes, of which one is fixed | open |
+| [needless-stale-for-bulk-fills](needless-stale-for-bulk-fills.md) | two causes, of which one is fixed | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [gaps-in-the-stall-guard](gaps-in-the-stall-guard.md) | abandoned pipelines that undid a later change | fixed |
 | [dated-by-arrival](dated-by-arrival.md) | a late plain write loses, and is not refused | open: behind reads |
 | [a-bound-taken-for-a-write](a-bound-taken-for-a-write.md) | refusals once tombstones were on disk | fixed |
@@ -200,14 +212,14 @@ Each entry records one decision, with the problem, the options with their number
 | [a-late-write-behind-another](a-late-write-behind-another.md) | a wait that began again at each write | fixed |
 | [a-load-refused-after-a-pause](a-load-refused-after-a-pause.md) | one pause that refused the rest of a load | fixed |
 | [plain-reads-that-missed](plain-reads-that-missed.md) | a visitor's write, a far one, and a closing region's | fixed |
-| [messages-that-shared-an-id](messages-that-shared-an-id.md) | stamps that tell messages apart | fixed for stamped messages |
-| [a-hiccup-that-reordered-messages](a-hiccup-that-reordered-messages.md) | a stamp and a timestamp that part | open |
-| [headers-that-were-used-twice](headers-that-were-used-twice.md) | two messages with one stamp | fixed |
-| [an-unstamped-redelivery](an-unstamped-redelivery.md) | `STALE` for a step that the key had had | fixed |
-| [a-reader-that-stamped-by-its-wall-clock](a-reader-that-stamped-by-its-wall-clock.md) | a Python sender that had only read | fixed |
+| [messages-that-shared-an-id](messages-that-shared-an-id.md) | stamps that tell messages apart | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
+| [a-hiccup-that-reordered-messages](a-hiccup-that-reordered-messages.md) | a stamp and a timestamp that part | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
+| [headers-that-were-used-twice](headers-that-were-used-twice.md) | two messages with one stamp | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
+| [an-unstamped-redelivery](an-unstamped-redelivery.md) | `STALE` for a step that the key had had | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
+| [a-reader-that-stamped-by-its-wall-clock](a-reader-that-stamped-by-its-wall-clock.md) | a Python sender that had only read | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
 | [fills-that-climbed-over-a-step](fills-that-climbed-over-a-step.md) | `STALE` for a message's next step | fixed |
 | [a-message-that-hid-its-past](a-message-that-hid-its-past.md) | a write that lost to its own past | fixed |
-| [a-message-from-a-fast-clock](a-message-from-a-fast-clock.md) | `BADID` that no client could correct | fixed |
+| [a-message-from-a-fast-clock](a-message-from-a-fast-clock.md) | `BADID` that no client could correct | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
 | [stale-for-no-write](stale-for-no-write.md) | `STALE` for a write that nobody made | fixed |
 | [a-redelivery-that-erased-a-fill](a-redelivery-that-erased-a-fill.md) | reading before a message's write | fixed |
 | [expiries-in-a-transaction](expiries-in-a-transaction.md) | an `EXEC` that half applied | fixed |
@@ -215,9 +227,9 @@ Each entry records one decision, with the problem, the options with their number
 | [a-delete-that-was-refused-in-part](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
 | [a-late-value-that-erased-a-fill](a-late-value-that-erased-a-fill.md) | an atomic write that was finished late | open |
 | [a-copy-of-a-replaced-write](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | open |
-| [a-dispute-that-an-extension-skipped](a-dispute-that-an-extension-skipped.md) | an old row from a commit record | fixed |
-| [an-atomic-write-that-inherited-a-dispute](an-atomic-write-that-inherited-a-dispute.md) | a load that replaced an atomic write | fixed; two related cases open |
-| [an-extension-that-disputed-a-sound-value](an-extension-that-disputed-a-sound-value.md) | a load that replaced a value with a sliding TTL | fixed |
+| [a-dispute-that-an-extension-skipped](a-dispute-that-an-extension-skipped.md) | an old row from a commit record | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
+| [an-atomic-write-that-inherited-a-dispute](an-atomic-write-that-inherited-a-dispute.md) | a load that replaced an atomic write | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
+| [an-extension-that-disputed-a-sound-value](an-extension-that-disputed-a-sound-value.md) | a load that replaced a value with a sliding TTL | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [listings-and-atomic-writes](listings-and-atomic-writes.md) | counts that missed a write, and listings of a failed one | fixed |
 | [a-burst-of-atomic-writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
 | [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
@@ -226,23 +238,24 @@ Each entry records one decision, with the problem, the options with their number
 | [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
 | [a-clock-that-a-reboot-put-right](a-clock-that-a-reboot-put-right.md) | expired values after a reboot, for one wrong clock | fixed |
 | [a-copy-whose-ends-counted-differently](a-copy-whose-ends-counted-differently.md) | a group that never came back from a loss of power | fixed |
+| [the-largest-transaction](the-largest-transaction.md) | a record that outgrew its limit and spoiled a journal | fixed |
 
 ## Bugs in rows and transfers
 
 | entry | about | state |
 | --- | --- | --- |
 | [revisions-on-disk](revisions-on-disk.md) | a late write that beat an archived revision | fixed |
-| [disputes-after-an-upgrade](disputes-after-an-upgrade.md) | replicas that differ on an old record's dispute | current |
-| [disputes-on-disk](disputes-on-disk.md) | older rows while writes waited on disk | fixed |
+| [disputes-after-an-upgrade](disputes-after-an-upgrade.md) | replicas that differ on an old record's dispute | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
+| [disputes-on-disk](disputes-on-disk.md) | older rows while writes waited on disk | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [rows-with-no-revision](rows-with-no-revision.md) | a late `SetRow` beside calls that give none | fixed |
-| [leading-ids-and-disputes](leading-ids-and-disputes.md) | a write whose ID led, and took a row back | open |
+| [leading-ids-and-disputes](leading-ids-and-disputes.md) | a write whose ID led, and took a row back | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [rows-with-one-digest](rows-with-one-digest.md) | racing fills that did not cancel | fixed |
 | [rows-that-are-gone](rows-that-are-gone.md) | a deleted row after "no row" | fixed |
 | [a-missing-row-that-hid-other-keys](a-missing-row-that-hid-other-keys.md) | recording an absence in the cache | fixed |
 | [an-error-that-erased-a-row](an-error-that-erased-a-row.md) | an absence that replaced a written value | fixed |
 | [standby-row-from-a-full-cache](standby-row-from-a-full-cache.md) | a fallback that skipped the primary | fixed |
-| [bulk-fills-and-their-window](bulk-fills-and-their-window.md) | warming over a forgotten delete | fixed |
-| [bulk-fills-and-parted-clocks](bulk-fills-and-parted-clocks.md) | a delete in a region that missed a leap | open |
+| [bulk-fills-and-their-window](bulk-fills-and-their-window.md) | warming over a forgotten delete | replaced by [tickets-before-rows](tickets-before-rows.md) |
+| [bulk-fills-and-parted-clocks](bulk-fills-and-parted-clocks.md) | a delete in a region that missed a leap | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [seventeen-falling-revisions](seventeen-falling-revisions.md) | a write that was lent the highest revision | fixed |
 | [a-write-just-above-a-miss](a-write-just-above-a-miss.md) | a fill that stepped over a write | open |
 | [what-no-cache-can-tell](what-no-cache-can-tell.md) | far standbys, unstamped messages, and keys that share a fallback's bit | open |
@@ -250,13 +263,13 @@ Each entry records one decision, with the problem, the options with their number
 | [fills-after-the-first-upgrade](fills-after-the-first-upgrade.md) | replicas that disagreed after 4eca8de | fixed |
 | [a-fill-above-an-old-mark](a-fill-above-an-old-mark.md) | a bulk fill that erased a late atomic write's key | fixed |
 | [a-row-forgotten-beside-a-mark](a-row-forgotten-beside-a-mark.md) | an older row from a late atomic write | fixed |
-| [disputes-and-the-purge-line](disputes-and-the-purge-line.md) | replicas that disagreed on a dispute after a long cut | fixed |
+| [disputes-and-the-purge-line](disputes-and-the-purge-line.md) | replicas that disagreed on a dispute after a long cut | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [a-lost-fill-below-a-purged-tombstone](a-lost-fill-below-a-purged-tombstone.md) | replicas that disagreed after a long cut | fixed |
-| [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
+| [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
-| [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | open |
+| [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [an-export-from-a-stranger](an-export-from-a-stranger.md) | keys missing after an address was reused | fixed |
-| [an-old-export](an-old-export.md) | an import that undid forgotten deletes | open |
+| [an-old-export](an-old-export.md) | an import that undid forgotten deletes | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [an-import-that-met-its-own-rows](an-import-that-met-its-own-rows.md) | a restore of several files that stopped half way | fixed |
 | [an-export-from-behind-a-cut](an-export-from-behind-a-cut.md) | a fresh export with old rows | fixed |
 | [an-expired-row-let-an-older-one-in](an-expired-row-let-an-older-one-in.md) | joined backups that restored a replaced value | fixed |
@@ -275,7 +288,7 @@ Each entry records one decision, with the problem, the options with their number
 | [rows-read-before-the-pause](rows-read-before-the-pause.md) | warming rows that were already in hand | fixed in part |
 | [a-bulk-row-with-no-revision](a-bulk-row-with-no-revision.md) | an older row after a warmed or imported one | fixed |
 | [transfers-with-plain-clients](transfers-with-plain-clients.md) | no backup of a cluster with `plain-clients` | fixed |
-| [a-fill-in-a-region-that-evicts](a-fill-in-a-region-that-evicts.md) | rows over values that other replicas had kept | fixed in part |
+| [a-fill-in-a-region-that-evicts](a-fill-in-a-region-that-evicts.md) | rows over values that other replicas had kept | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [a-fresh-import-over-evicted-values](a-fresh-import-over-evicted-values.md) | the same, by an import with no flag | fixed |
 | [an-import-beside-a-parted-scope](an-import-beside-a-parted-scope.md) | expired keys that came back | fixed |
 | [an-export-through-a-stalling-node](an-export-through-a-stalling-node.md) | evicted keys left out, and silent HTTP ports | open |
@@ -296,8 +309,8 @@ Each entry records one decision, with the problem, the options with their number
 | [keys-in-spans](keys-in-spans.md) | errors that quoted keys | fixed |
 | [two-fakes](two-fakes.md) | fakes that took each other's tokens | fixed |
 | [fakes-and-late-messages](fakes-and-late-messages.md) | messages' writes that only the fakes accepted | fixed in part |
-| [a-freed-generators-session](a-freed-generators-session.md) | a Python generator at a freed one's address | fixed, but for two cases on 3.11 |
-| [a-resumed-generators-call-through-asgiref](a-resumed-generators-call-through-asgiref.md) | `sync_to_async` behind a keep-alive wrapper | fixed, but for 3.11 |
+| [a-freed-generators-session](a-freed-generators-session.md) | a Python generator at a freed one's address | replaced by [python-never-guesses](python-never-guesses.md) |
+| [a-resumed-generators-call-through-asgiref](a-resumed-generators-call-through-asgiref.md) | `sync_to_async` behind a keep-alive wrapper | replaced by [python-never-guesses](python-never-guesses.md) |
 | [unchecked-loads](unchecked-loads.md) | what Node.js cached unchecked | fixed |
 | [half-a-surrogate-pair](half-a-surrogate-pair.md) | keys that collided in Node.js | fixed |
 | [interrupted-python-calls](interrupted-python-calls.md) | signals that shifted replies | fixed |
@@ -308,22 +321,22 @@ Each entry records one decision, with the problem, the options with their number
 | [django-saves-in-overload](django-saves-in-overload.md) | bookings turned away at their save | fixed |
 | [django-logout-on-a-full-cache](django-logout-on-a-full-cache.md) | a logout that `OOM` stopped | fixed |
 | [django-redis-increments](django-redis-increments.md) | a refusal that the library cannot emulate | fixed |
-| [calls-after-the-header](calls-after-the-header.md) | responses whose token lacked their later calls | open |
-| [a-save-inside-end](a-save-inside-end.md) | a login's cookie that lacked its session's save | open |
-| [a-trailer-that-was-dropped](a-trailer-that-was-dropped.md) | promising a trailer, so that a caller can miss it | fixed |
-| [a-python-server-mended-a-stream](a-python-server-mended-a-stream.md) | broken streams that looked whole | open |
-| [a-stamp-by-another-clock](a-stamp-by-another-clock.md) | a message that beat its sender's next write | open |
+| [calls-after-the-header](calls-after-the-header.md) | responses whose token lacked their later calls | replaced by [streams-by-marks](streams-by-marks.md) |
+| [a-save-inside-end](a-save-inside-end.md) | a login's cookie that lacked its session's save | replaced in part by [handles-in-nodejs](handles-in-nodejs.md) |
+| [a-trailer-that-was-dropped](a-trailer-that-was-dropped.md) | promising a trailer, so that a caller can miss it | replaced by [streams-by-marks](streams-by-marks.md) |
+| [a-python-server-mended-a-stream](a-python-server-mended-a-stream.md) | broken streams that looked whole | replaced by [python-never-guesses](python-never-guesses.md) |
+| [a-stamp-by-another-clock](a-stamp-by-another-clock.md) | a message that beat its sender's next write | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
 | [django-unpickled-what-a-writer-stored](django-unpickled-what-a-writer-stored.md) | signing Django's values | fixed |
 | [a-recovery-mended-a-broken-response](a-recovery-mended-a-broken-response.md) | a `recover()` that let an old token through | fixed |
-| [a-long-document-is-broken-off](a-long-document-is-broken-off.md) | a write after 256 KiB with a length | open |
+| [a-long-document-is-broken-off](a-long-document-is-broken-off.md) | a write after 256 KiB with a length | replaced by [streams-by-marks](streams-by-marks.md) |
 | [a-token-that-stands-still](a-token-that-stands-still.md) | reads that add nothing to a token | open |
 | [a-flush-round-the-middleware](a-flush-round-the-middleware.md) | a 402 that arrived as 200 | fixed |
-| [tokens-in-grpc-replies](tokens-in-grpc-replies.md) | a stream's header and replies | fixed |
+| [tokens-in-grpc-replies](tokens-in-grpc-replies.md) | a stream's header and replies | replaced by [streams-by-marks](streams-by-marks.md) |
 | [a-grpc-caller-without-a-token](a-grpc-caller-without-a-token.md) | a stream that failed for an outside caller | fixed |
-| [outdated-copies-of-the-header](outdated-copies-of-the-header.md) | proxies that forwarded the token that came in | open |
+| [outdated-copies-of-the-header](outdated-copies-of-the-header.md) | proxies that forwarded the token that came in | replaced by [streams-by-marks](streams-by-marks.md) |
 | [a-stored-incoming-header](a-stored-incoming-header.md) | a request's own header, dropped or refused | fixed |
-| [sessions-in-pools](sessions-in-pools.md) | callbacks and trailers in another's session | its rule for callbacks is replaced by [a-requests-own-callbacks](a-requests-own-callbacks.md) |
-| [a-requests-own-callbacks](a-requests-own-callbacks.md) | judging a socket by who writes to it | open |
+| [sessions-in-pools](sessions-in-pools.md) | callbacks and trailers in another's session | replaced by [handles-in-nodejs](handles-in-nodejs.md) |
+| [a-requests-own-callbacks](a-requests-own-callbacks.md) | judging a socket by who writes to it | replaced by [handles-in-nodejs](handles-in-nodejs.md) |
 | [a-dependency-that-ends-late](a-dependency-that-ends-late.md) | FastAPI's writes after the response | open |
 | [background-tasks-behind-middleware](background-tasks-behind-middleware.md) | tasks that held a response up, or could not write | fixed |
 | [a-dependencys-delete-was-refused](a-dependencys-delete-was-refused.md) | `LATEWRITE` after a commit | open |
@@ -336,8 +349,8 @@ Each entry records one decision, with the problem, the options with their number
 | [node-middleware-and-writehead](node-middleware-and-writehead.md) | a bad header that ended the process | fixed |
 | [a-task-that-outlived-its-with](a-task-that-outlived-its-with.md) | the request's session in a task under asgiref | fixed in part |
 | [a-stream-that-runs-an-event-loop](a-stream-that-runs-an-event-loop.md) | a task lost its session at the next chunk | fixed in part |
-| [nil-and-prepared-replies](nil-and-prepared-replies.md) | gRPC replies that silently lacked the token | fixed, with a hang left |
-| [a-generator-closed-in-a-loop](a-generator-closed-in-a-loop.md) | a `finally` in its closer's session | open |
+| [nil-and-prepared-replies](nil-and-prepared-replies.md) | gRPC replies that silently lacked the token | replaced by [streams-by-marks](streams-by-marks.md) |
+| [a-generator-closed-in-a-loop](a-generator-closed-in-a-loop.md) | a `finally` in its closer's session | replaced by [python-never-guesses](python-never-guesses.md) |
 
 ## Bugs in storage and connections
 
@@ -384,6 +397,7 @@ Each entry records one decision, with the problem, the options with their number
 | [tombstones-counted-out-twice](tombstones-counted-out-twice.md) | `DBSIZE` counted keys that were gone | fixed |
 | [leases-in-a-row](leases-in-a-row.md) | the disk's bound between brief fills | open |
 | [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | open |
+| [logs-that-nobody-reads](logs-that-nobody-reads.md) | nodes that their logs' reader blocked or ended | fixed |
 
 ## Bugs in recovery and membership
 
@@ -397,35 +411,35 @@ Each entry records one decision, with the problem, the options with their number
 | [a-joined-token-from-just-after-a-backup](a-joined-token-from-just-after-a-backup.md) | dropped times that no replica saw | fixed |
 | [a-merge-in-the-go-client](a-merge-in-the-go-client.md) | a merge that hid a lost history | fixed |
 | [an-early-save-undid-a-logout](an-early-save-undid-a-logout.md) | express-session's data, saved out of turn | fixed |
-| [a-decoder-stops-before-the-trailer](a-decoder-stops-before-the-trailer.md) | a caller that never reads a body's end | fixed in part |
-| [nodejs-callers-over-http2](nodejs-callers-over-http2.md) | a crash, and a dropped trailer | fixed |
+| [a-decoder-stops-before-the-trailer](a-decoder-stops-before-the-trailer.md) | a caller that never reads a body's end | replaced by [streams-by-marks](streams-by-marks.md) |
+| [nodejs-callers-over-http2](nodejs-callers-over-http2.md) | a crash, and a dropped trailer | replaced in part by [handles-in-nodejs](handles-in-nodejs.md) |
 | [progress-taken-for-a-pool](progress-taken-for-a-pool.md) | a job that wrote to others' streams | fixed, but for long polls |
-| [a-proxy-ended-before-the-trailer](a-proxy-ended-before-the-trailer.md) | a flush after a body's last byte | fixed |
+| [a-proxy-ended-before-the-trailer](a-proxy-ended-before-the-trailer.md) | a flush after a body's last byte | replaced by [streams-by-marks](streams-by-marks.md) |
 | [a-stream-overtook-a-save](a-stream-overtook-a-save.md) | a login that was saved with no callback | fixed |
 | [a-gateways-token-grew](a-gateways-token-grew.md) | remnants that nothing removed | fixed in part |
-| [replies-with-no-room](replies-with-no-room.md) | gogofaster's messages | fixed in part |
-| [a-stamp-by-the-slowest-clock](a-stamp-by-the-slowest-clock.md) | messages in a process with two clusters | fixed in part |
+| [replies-with-no-room](replies-with-no-room.md) | gogofaster's messages | replaced by [streams-by-marks](streams-by-marks.md) |
+| [a-stamp-by-the-slowest-clock](a-stamp-by-the-slowest-clock.md) | messages in a process with two clusters | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
 | [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed, but for `finished` |
 | [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed in part |
 | [a-length-that-gzip-dropped](a-length-that-gzip-dropped.md) | a short body that looked whole on a Unix socket | fixed |
-| [a-generator-took-its-callers-session](a-generator-took-its-callers-session.md) | a nested `with` in a Python generator | fixed |
-| [a-handler-linked-to-a-chords-branches](a-handler-linked-to-a-chords-branches.md) | a Celery error handler with one branch's session | fixed |
+| [a-generator-took-its-callers-session](a-generator-took-its-callers-session.md) | a nested `with` in a Python generator | replaced by [python-never-guesses](python-never-guesses.md) |
+| [a-handler-linked-to-a-chords-branches](a-handler-linked-to-a-chords-branches.md) | a Celery error handler with one branch's session | replaced by [python-never-guesses](python-never-guesses.md) |
 | [a-token-in-a-reply-with-no-marshal](a-token-in-a-reply-with-no-marshal.md) | a token among a gRPC reply's bytes | fixed |
-| [a-protobuf-codec-of-another-name](a-protobuf-codec-of-another-name.md) | gRPC replies that bring no token | fixed, but for JSON |
-| [a-branch-that-ends-in-a-chord](a-branch-that-ends-in-a-chord.md) | Celery's error handlers in nested chords | fixed |
-| [what-a-generator-starts](what-a-generator-starts.md) | the sessions of a Python generator's tasks | fixed, but for 3.11 and `close` |
-| [a-trailer-that-repeats-its-header](a-trailer-that-repeats-its-header.md) | a gateway's stream that was broken off | fixed |
+| [a-protobuf-codec-of-another-name](a-protobuf-codec-of-another-name.md) | gRPC replies that bring no token | replaced by [streams-by-marks](streams-by-marks.md) |
+| [a-branch-that-ends-in-a-chord](a-branch-that-ends-in-a-chord.md) | Celery's error handlers in nested chords | replaced by [python-never-guesses](python-never-guesses.md) |
+| [what-a-generator-starts](what-a-generator-starts.md) | the sessions of a Python generator's tasks | replaced by [python-never-guesses](python-never-guesses.md) |
+| [a-trailer-that-repeats-its-header](a-trailer-that-repeats-its-header.md) | a gateway's stream that was broken off | replaced by [streams-by-marks](streams-by-marks.md) |
 | [an-openers-token-in-later-responses](an-openers-token-in-later-responses.md) | a Node.js pool that spread one request's token | fixed |
 | [requests-that-inherit-a-context](requests-that-inherit-a-context.md) | a leak in the ASGI middleware | fixed |
 | [a-header-before-the-first-chunk](a-header-before-the-first-chunk.md) | Python's event streams, and Django's gzip | open |
 | [fakes-staler-than-the-cache](fakes-staler-than-the-cache.md) | old rows that only the fakes gave | fixed in part |
 | [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
 | [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | open |
-| [a-logouts-mark-expired](a-logouts-mark-expired.md) | a Django session that outlived its logout | fixed in part |
-| [a-chords-error-handler](a-chords-error-handler.md) | a Celery handler in one branch's session | fixed |
-| [trailers-by-host-and-port](trailers-by-host-and-port.md) | a dropped trailer, and the host's other ports | fixed in part |
+| [a-logouts-mark-expired](a-logouts-mark-expired.md) | a Django session that outlived its logout | replaced by [python-never-guesses](python-never-guesses.md) |
+| [a-chords-error-handler](a-chords-error-handler.md) | a Celery handler in one branch's session | replaced by [python-never-guesses](python-never-guesses.md) |
+| [trailers-by-host-and-port](trailers-by-host-and-port.md) | a dropped trailer, and the host's other ports | replaced by [streams-by-marks](streams-by-marks.md) |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
-| [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
+| [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | replaced by [upgrading-what-cannot-be-proved](upgrading-what-cannot-be-proved.md) |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |
 | [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
 | [snapshots-with-sync-always](snapshots-with-sync-always.md) | a write just after a snapshot | open |
@@ -528,3 +542,4 @@ Each entry records one decision, with the problem, the options with their number
 | [gaps-beside-the-late-fixes](gaps-beside-the-late-fixes.md) | misdated plain writes | open: through the stalled node, and two deletes' counts |
 | [a-story-that-bound-a-stranger](a-story-that-bound-a-stranger.md) | tests that held one session to what another had done | fixed |
 | [tests-on-starved-cores](tests-on-starved-cores.md) | checks that needed a quick machine | fixed, but for one untraced failure |
+| [ci-under-stalls](ci-under-stalls.md) | tests on a host that takes their cores | current |

@@ -89,6 +89,6 @@ One exception is made on purpose. A killed node of the first release cannot prov
 ## What sessions get
 
 - The promise is for one region. A write reaches the others afterwards, so a region that is lost for good takes its last writes with it. Once it is retired, writes that may depend on those are dropped without having been shown to new sessions, and their tokens get `LOST` (`WhatDependsOnAGoneRegion`). So is a compacted backlog that had reached only some shards. A session that was there also gets `LOST` if its token names a restart that no other region heard of. Sessions that never went there keep their writes (`SurvivorsThatRestart`, `DiesHalfWay`), but a group that was out while the others showed the region's last writes fares as a destroyed one, below.
-- [The journal](../docs/deploying.md#disk) is synced in the background. If all three machines of a group lose power at once, about the last second of writes may be lost. With one region, sessions then fare as after a destroyed group, below. With more, no value is hidden [without the operator's word](../docs/runbook.md#after-a-loss-of-power) (`LosesPower`). If two do, older sessions may get `LOST`, but values stay readable, since no session and no other region is told of a write before it is on three replicas or on a disk. `--sync=always` prevents both. Two restored copies of a directory count as destroyed replicas (`CopiesOfTwoDisks`, in the simulator). Two restored snapshots of whole volumes, taken after or just before the third replica stopped, [cannot be told](copied-journals.md#what-stays) from a loss of power, and a new session may read a value that was replaced since.
+- [The journal](../docs/deploying.md#disk) is synced in the background. If all three machines of a group lose power at once, about the last second of writes may be lost. With one region, sessions then fare as after a destroyed group, below. With more, no value is hidden [without the operator's word](../docs/recovery.md#after-a-loss-of-power) (`LosesPower`). If two do, older sessions may get `LOST`, but values stay readable, since no session and no other region is told of a write before it is on three replicas or on a disk. `--sync=always` prevents both. Two restored copies of a directory count as destroyed replicas (`CopiesOfTwoDisks`, in the simulator). Two restored snapshots of whole volumes, taken after or just before the third replica stopped, [cannot be told](copied-journals.md#what-stays) from a loss of power, and a new session may read a value that was replaced since.
 - After a group is destroyed, `waypoint recover REGION --accept-loss` brings it back. It returns by itself if all three nodes run again, one has its data, and most of the region's nodes answer. If there are other regions and none of the three disks is whole, it waits as after a loss of power. Sessions that began before their node heard of that get the right value, `TRYAGAIN` or `LOST`, whatever the clocks say; shards that were lost in an earlier disaster may also give them `LOST`. `LOST` comes from the shards that were lost, for reads and writes alike. Other shards keep their writes, and take such a session's. So that nobody sees one of those beside a value that a lost write had replaced, the lost shards answer a miss for all values from before the recovery, in every region, until each is filled or written again (`ADestroyedGroupShowsNothing`). Their memory is freed in the background, and listings include them until then. A write to them with an ID from before the recovery gets `BADID`. In a region that has yet to hear of the loss it may be taken, and is then hidden like those values.
 - An atomic write is decided on the shard of its lowest key, in byte order. If that shard's group is already out, the write is refused and touches no other key (`RefusedAtomicWrite`). If the group fails while the write is open, the write's keys on other shards get `TRYAGAIN` until it is back. If that shard then loses writes, nobody knows the decision: those of the keys that had not yet got their new values are erased, never shown with their old ones, and older sessions may get `LOST` for them. Writing such a key again ends both. A write is open until its values are applied, normally just after its reply; one that failed half way stays open for at least a minute.

@@ -135,7 +135,7 @@ We first guessed at skew between nodes, and then at stamps given again at the ce
 | what was restored | what happens |
 | --- | --- |
 | one node, whose peers both run | It catches up from them. |
-| more, and a node that knows better is in reach | The groups wait for all three of their nodes, and start again from everything that they and the other regions hold. If the third is dead for good, [recover](../docs/runbook.md#recovery) the region. |
+| more, and a node that knows better is in reach | The groups wait for all three of their nodes, and start again from everything that they and the other regions hold. If the third is dead for good, [recover](../docs/recovery.md) the region. |
 | more, and none is in reach | The groups serve. A token of the missing history gets `TRYAGAIN`. Once a node knows better, they stop and go on as in the row above, and `forks_total` rises. |
 | every node of every region | They serve what the backup has. A token of the missing history gets `LOST`, whatever the clocks say. |
 
@@ -147,6 +147,6 @@ Nodes remember the cluster's last 16 restarts of groups from their disks. A sess
 
 A token of the missing history can pass if it is merged after a further restart; if clocks were set back over it, and 16 restarts follow within 10 minutes; or if that history began within 0.65 s of snapshots of every running replica that [keep the files' identity](copied-journals.md#what-stays): those of whole volumes, or copies that are written over the files of the same run.
 
-A group's restore goes unnoticed if no replica anywhere got any of its missing writes. A write that depends on those, and that another region holds, is then shown without them. So while other regions run, do not restore a region's directories: start its nodes empty, and [recover](../docs/runbook.md#recovery) it.
+A group's restore goes unnoticed if no replica anywhere got any of its missing writes. A write that depends on those, and that another region holds, is then shown without them. So while other regions run, do not restore a region's directories: start its nodes empty, and [recover](../docs/recovery.md) it.
 
 To move a directory, stop its node and copy it. Keep the group's other disks until all three nodes serve again, or sessions from its last moments may be refused.

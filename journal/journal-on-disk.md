@@ -213,7 +213,7 @@ Nothing but a refusal leaves a node before the journal records it, so killing pr
 
 | `sync` | a write is acknowledged once it is | a loss of power to two replicas at once | to all three |
 | --- | --- | --- | --- |
-| `background` | on all three replicas, or on two and the disk of one | takes nothing that was acknowledged, but older sessions may get `LOST` | may take the last second of writes, and [may need an operator](../docs/runbook.md#after-a-loss-of-power) |
+| `background` | on all three replicas, or on two and the disk of one | takes nothing that was acknowledged, but older sessions may get `LOST` | may take the last second of writes, and [may need an operator](../docs/recovery.md#after-a-loss-of-power) |
 | `always` | on the disks of two replicas | takes nothing, and no session notices | the same |
 
 With `background`, a node syncs every second, and at once when a write has waited about a heartbeat for its third replica, or [longer where work queues](cheaper-operations.md). With `always`, a write takes two syncs in turn, each shared with all others that wait. Reads wait only if their token is as recent as a write under way. A write gets up to 1 s for its disks, and then `TRYAGAIN`.

@@ -75,6 +75,6 @@ With Express 5, `compression`, `express-session` and `http-proxy-middleware`, ev
 | Django 6.0 | `waypoint.wsgi.Middleware` under gunicorn, or `waypoint.asgi.Middleware` under uvicorn |
 | Flask 3.1 | `waypoint.wsgi.Middleware(app)` |
 | FastAPI 0.136 | `waypoint.asgi.Middleware(app)`, for `def` and `async def` routes |
-| Celery 5.6 | `waypoint.celery.install()`; the token travels [only forward](../docs/using.md#python) |
+| Celery 5.6 | `waypoint.celery.install()`; the token travels [only forward](../docs/python.md) |
 
 The Python package's tests also pass with Debian 12's Django 3.2, FastAPI 0.92, Flask 2.2, Celery 5.2, httpx 0.23 and redis-py 4.3.
