@@ -40,6 +40,7 @@ func (r *rig) startDistant(path netem.Path) *distant {
 		d.file.Nodes = append(d.file.Nodes, d.addHosts(side, 0)...)
 	}
 	d.start(d.file.Nodes)
+	d.found()
 	for _, n := range d.file.Nodes {
 		d.ready(n.Name)
 	}
