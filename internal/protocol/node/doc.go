@@ -27,7 +27,7 @@
 //	whether a call may begin  admission, uncoverable, arrival, cutquery, pause, stall, late, leapcheck
 //	reaching a replica        forward, brief, route, hedge, trips, backlog, deadline, outage, far, faranswers
 //	atomic writes             atomic, atomicretime, marks, trials, turns, finisher
-//	other commands            count, fill, lease, retime, retain, unheard, messageid, superseded
+//	other commands            count, fill, lease, retime, retain, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
 //	the regional cut          cut, cutshards, cuthold, watermarks
 //	time and load             tick, pings, spacing, copyrate, repairshare
