@@ -7,7 +7,6 @@ import (
 	"io"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,14 +65,11 @@ func (s *slowImport) awaitRenewals(more int) {
 }
 
 // leap sets every wall clock so far ahead, and waits for cluster time to follow, in some regions or all.
-func (s *slowImport) leap(ahead time.Duration, regions ...string) {
+func (s *slowImport) leap(ahead time.Duration) {
 	for _, n := range s.cluster.File().Nodes {
 		s.cluster.Fault(fmt.Sprint("skew ", n.Name, " ", ahead))
 	}
 	for _, n := range s.cluster.File().Nodes {
-		if regions != nil && !slices.Contains(regions, n.Region) {
-			continue
-		}
 		c := s.dial(n.Name)
 		testutil.Eventually(s.t, n.Name+" follows its clock", func() bool {
 			seconds, _ := strconv.ParseInt(string(c.Do("TIME").Elems[0].Text), 10, 64)
