@@ -16,25 +16,6 @@ import (
 // servers, which then mark them Homebound. Those wait here that come from another region, or
 // that had to get their versions without delay.
 
-// Awaits returns a region for which past is beyond the floor.
-func (e *Env) Awaits(past *stamp.Vector, horizon func(stamp.Region) stamp.Time) (r stamp.Region, awaits bool) {
-	for r, floor := range e.Floor() {
-		if r := stamp.Region(r); past[r] > floor && r != e.Self.Region() && past[r] > horizon(r) {
-			return r, true
-		}
-	}
-	return 0, false
-}
-
-// WaitsInVain reports whether a write is to be refused, which has waited so long for the floor to
-// reach region r's time t. It gets longer than a read if that time has come to this node, and the
-// floor is on its way there.
-func (e *Env) WaitsInVain(r stamp.Region, t, waited stamp.Time, hearing Hearing) bool {
-	f := &e.frontiers[r]
-	coming := hearing == Heard && t <= f.at && e.Mono-f.floorRoseAt < silentAfter
-	return waited >= MaxHold || waited >= ReadWait && !coming
-}
-
 // writeOnArrival lets a write go on, or holds it for its past.
 func (s *Replica) writeOnArrival(from topology.NodeID, req *wire.Request) {
 	switch {
@@ -82,7 +63,7 @@ func (s *Replica) releaseEarly() {
 func (s *Replica) noteViewed(past, floor, need *stamp.Vector) {
 	for r := range s.otherRegions {
 		if past[r] > max(floor[r], need[r]) {
-			s.env.Viewed.Raise(r, past[r])
+			s.env.viewed.Raise(r, past[r])
 		}
 	}
 }

@@ -19,7 +19,7 @@ func TestAnOldDiskIsAForkOnlyIfTheGroupResumedFromIt(t *testing.T) {
 	} {
 		s, _ := activeReplica()
 		s.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: stopped, To: start}}})
-		s.resumed, s.env.Restarts.outran = story.resumed, stopped+ms
+		s.resumed, s.env.Restarts.Outran = story.resumed, stopped+ms
 		if s.CheckDisk(); s.local().forked != story.forked {
 			t.Errorf("%s: forked is %t", name, !story.forked)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -31,10 +32,14 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 	out, arena := &sink{}, slab.New()
 	defer arena.Close()
 	env := &Env{
-		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arenas: slab.Arenas{arena}, Out: out, Rand: rand.New(rand.NewPCG(1, 2)),
-		Tuning: Tuning{Stream: interval, Grace: 60 * stamp.Second, CompactAfter: stamp.Second, BacklogStep: 128},
-		Now:    1e15, LogBytes: 1 << 20,
+		View: nodeview.View{
+			Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Now: 1e15,
+			Tuning: Tuning{Stream: interval, Grace: 60 * stamp.Second, CompactAfter: stamp.Second, BacklogStep: 128},
+		},
+		Arenas: slab.Arenas{arena}, Out: out, Rand: rand.New(rand.NewPCG(1, 2)),
+		Budgets: Budgets{LogBytes: 1 << 20},
 	}
+	env.Init()
 	s := New(env, 0)
 	s.started, s.phase = true, wire.Active
 	for r := range stamp.Region(regions - 1) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -29,14 +30,6 @@ func (s *Replica) lacks(t stamp.Time) bool {
 	return (s.doubts.Unasked || t <= s.env.Restarts.Suspect) && s.unserved(t)
 }
 
-// Suspect says that the region's disks may lack a history up to t.
-func (e *Env) Suspect(t stamp.Time) {
-	if t > e.Restarts.Suspect {
-		e.Restarts.Suspect, e.Restarts.suspectAt = t, e.Mono
-		e.Restarts.Changes++
-	}
-}
-
 // withholdsWatermark reports whether other regions would be shown a write that depends on
 // a time that the group lacks. The subscriber's node may hold one, or any that has spoken.
 // Groups that resume together get a moment to tell each other of suspect disks.
@@ -45,8 +38,8 @@ func (s *Replica) withholdsWatermark(depended stamp.Time) bool {
 	if len(d.Outages) == 0 {
 		return false
 	}
-	early := s.env.Now < d.Outages[len(d.Outages)-1].To+restartSpread
-	return s.lacks(depended) || s.env.Restarts.anyDepended(s.home, func(t stamp.Time) bool {
+	early := s.env.Now < d.Outages[len(d.Outages)-1].To+recovery.RestartSpread
+	return s.lacks(depended) || s.env.Restarts.AnyDepended(s.home, func(t stamp.Time) bool {
 		return s.lacks(t) || early && s.unserved(t) && !d.Margins.Has(t)
 	})
 }
@@ -60,7 +53,7 @@ func (s *Replica) lacksDependency(from topology.NodeID, entries []*mvcc.Entry) b
 	d := &s.doubts
 	open := d.Unasked || d.auditing() && !slices.Contains(d.passed, from) // it may yet bring that proof
 	// Other groups may lack a time that this one has been vouched, and have yet to hear.
-	early := d.Unasked && (s.env.Restarts.Suspect == 0 || s.env.Mono < s.env.Restarts.suspectAt+restartSpread)
+	early := d.Unasked && (s.env.Restarts.Suspect == 0 || s.env.Mono < s.env.Restarts.SuspectAt+recovery.RestartSpread)
 	return open && slices.ContainsFunc(entries, func(e *mvcc.Entry) bool {
 		return s.unserved(e.Deps[s.home]) || early && s.env.Uptime.MayLieInOutage(e.Deps[s.home])
 	})
@@ -78,7 +71,7 @@ func (s *Replica) checkDependents() {
 		if d.Unasked {
 			s.env.Suspect(resumed)
 		}
-		d.impugned = s.env.Restarts.anyDepended(s.home, func(t stamp.Time) bool { return s.lacks(t) && !d.Margins.Has(t) })
+		d.impugned = s.env.Restarts.AnyDepended(s.home, func(t stamp.Time) bool { return s.lacks(t) && !d.Margins.Has(t) })
 		if !s.env.AllHaveSpoken(resumed) {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -39,7 +40,7 @@ func TestNoCutWaitsBeforeAnOutageThatAnotherHasEntered(t *testing.T) {
 	s := &Replica{env: new(Env)}
 	s.refuseTimes(far, stamp.Intervals{{From: 30, To: 60}})
 	for abroad, want := range map[stamp.Time]int{30: 1, 31: 0} {
-		s.env.stalledAbroad = (&Env{Now: 2 * staleAfter, Cut: stamp.Vector{far: abroad}}).stalledCut()
+		s.env.stalledAbroad = (&nodeview.View{Now: 2 * staleAfter, Cut: stamp.Vector{far: abroad}}).StalledCut()
 		var told [stamp.MaxRegions]stamp.Intervals
 		if s.AddRefusedBeyondCut(&told); len(told[far]) != want {
 			t.Errorf("beside a cut at %d, it reports %v", abroad, told[far])

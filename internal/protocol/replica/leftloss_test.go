@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -13,7 +14,7 @@ func TestAPrefixRefusesEverySessionThatItsFormerShardsDid(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	upTo := func(n stamp.Time) stamp.Time { return stamp.Time(dice.Int64N(int64(n) + 1)) }
 	const era = 8
-	env, shards := &Env{Era: era}, make([]Replica, 3)
+	env, shards := &Env{View: nodeview.View{Era: era}}, make([]Replica, 3)
 	for r := range env.Roll {
 		env.Roll[r] = stamp.Never
 	}

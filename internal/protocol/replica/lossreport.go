@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -53,7 +54,7 @@ func (s *Replica) lossOf(r stamp.Region) Loss {
 
 // losses returns the latest of each region that has had one.
 func (s *Replica) losses() (all []Loss) {
-	for r := range regionsIn(s.lossy) {
+	for r := range topology.RegionsIn(s.lossy) {
 		all = append(all, s.lossOf(r))
 	}
 	return all
@@ -64,7 +65,7 @@ func (s *Replica) WhyLost(req *wire.Request) (loss Loss, lost bool) {
 	if !s.lost(req) {
 		return Loss{}, false
 	}
-	for r := range regionsIn(s.lossy) {
+	for r := range topology.RegionsIn(s.lossy) {
 		if s.inLoss(req, r) {
 			return s.lossOf(r), true
 		}

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // How a replica tells that a group of its shard, here or in another region, has lost
 // two replicas. Such a group closes no time, so its watermark stands still.
@@ -49,4 +52,17 @@ func (s *Replica) behindOnlyWhereStarved() bool {
 		}
 	}
 	return true
+}
+
+// Listen judges how region r's writes are coming in, by an active replica or by nil.
+func (e *Env) Listen(s *Replica, r stamp.Region) nodeview.Hearing {
+	if s == nil {
+		return e.Hear(r, nil)
+	}
+	return s.listen(r)
+}
+
+func (s *Replica) listen(r stamp.Region) nodeview.Hearing {
+	f := &s.origins[r].feed
+	return s.env.Hear(r, &nodeview.Inbound{Held: max(s.watermark[r], s.knownReach(r)), Direct: f.direct, Patience: f.patience})
 }

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/disk"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // With Syncs.Always, a watermark counts towards the regional cut only once it is on
 // the disk. Local writes depend on the cut, and would be dropped if a loss of power
@@ -10,20 +13,20 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 type syncedWatermark struct {
 	// earlier is on the disk, and latest will be once sync has ended.
 	earlier, latest stamp.Vector
-	sync            syncNumber
+	sync            disk.SyncNumber
 }
 
 // follow asks for a sync of a watermark that is being journalled, unless the last
 // one is still under way.
-func (w *syncedWatermark) follow(watermark *stamp.Vector, syncs *Syncs) {
-	if syncs.done(w.sync) && *watermark != w.latest {
-		*w = syncedWatermark{earlier: w.latest, latest: *watermark, sync: syncs.next()}
-		syncs.want(w.sync)
+func (w *syncedWatermark) follow(watermark *stamp.Vector, syncs *disk.Syncs) {
+	if syncs.Done(w.sync) && *watermark != w.latest {
+		*w = syncedWatermark{earlier: w.latest, latest: *watermark, sync: syncs.Next()}
+		syncs.Want(w.sync)
 	}
 }
 
-func (w *syncedWatermark) durable(syncs *Syncs) stamp.Vector {
-	if syncs.done(w.sync) {
+func (w *syncedWatermark) durable(syncs *disk.Syncs) stamp.Vector {
+	if syncs.Done(w.sync) {
 		return w.latest
 	}
 	return w.earlier

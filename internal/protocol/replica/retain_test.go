@@ -1,8 +1,6 @@
 package replica
 
-import (
-	"testing"
-)
+import "testing"
 
 func TestALeasePutsOffThePurgeUntilItLapses(t *testing.T) {
 	s, _ := activeReplica()

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -104,7 +105,7 @@ func (s *Replica) leaveEpoch(r stamp.Region, loss *wire.Loss) {
 // lostSince returns a time from which a version may be one of the strays of an epoch
 // that is over, or zero if there are none such.
 func (s *Replica) lostSince(strays wire.Epochs) (since stamp.Time) {
-	for r := range regionsIn(s.lossy) {
+	for r := range topology.RegionsIn(s.lossy) {
 		if o := &s.origins[r]; strays[r] != 0 && strays[r] < o.epoch {
 			since = earliest(since, max(o.loss.Recovered-s.env.Tuning.Grace, 1))
 		}

@@ -55,7 +55,7 @@ func (s *Replica) stopBeforeDoubts(view, until *stamp.Vector) {
 	if s.regions == topology.Everywhere {
 		return
 	}
-	for r := range regionsIn(s.refusing &^ s.env.Retired) {
+	for r := range topology.RegionsIn(s.refusing &^ s.env.Retired) {
 		for _, in := range s.refused[r] {
 			if in.To > view[r] {
 				until[r] = min(until[r], in.From)
@@ -113,17 +113,15 @@ func (e *Env) HearScopes(table *topology.Scopes) bool {
 		return false
 	}
 	e.Scopes = table
-	e.Journal.Put(0, &wire.Scopes{Table: table})
-	e.Promised = true
+	e.Promise(&wire.Scopes{Table: table})
 	e.SyncScopes()
 	return true
 }
 
 // SyncScopes asks for the sync that puts the table on the disk.
 func (e *Env) SyncScopes() {
-	e.scopesSync = e.Syncs.next()
-	e.Syncs.want(e.scopesSync)
+	e.scopesSync = e.Syncs.Ask()
 }
 
 // ScopesDurable reports whether a loss of power would leave the node its table.
-func (e *Env) ScopesDurable() bool { return e.Syncs.done(e.scopesSync) }
+func (e *Env) ScopesDurable() bool { return e.Syncs.Done(e.scopesSync) }

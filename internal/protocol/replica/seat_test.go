@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -39,10 +40,14 @@ func (*shipments) Wake(*Replica)                      {}
 func activeReplica() (*Replica, *shipments) {
 	out := &shipments{}
 	env := &Env{
-		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
-		Arenas: slab.Arenas{slab.NewOnHeap()}, Rand: rand.New(rand.NewPCG(1, 2)), Out: out, Now: start, Mono: start,
-		Window: Window{Headroom: 1 << 30},
+		View: nodeview.View{
+			Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
+			Now: start, Mono: start,
+		},
+		Arenas: slab.Arenas{slab.NewOnHeap()}, Rand: rand.New(rand.NewPCG(1, 2)), Out: out,
+		Budgets: Budgets{Window: Window{Headroom: 1 << 30}},
 	}
+	env.Init()
 	s := New(env, 0)
 	for j := range s.id.Members {
 		s.id.Members[j] = wire.Member{Node: topology.MakeID(0, j+1), Inc: 1}

@@ -20,7 +20,7 @@ func (s *Replica) diskShows(t stamp.Time) bool {
 	}
 	s.coverGiven(t)
 	if t > s.syncingUp {
-		s.env.Syncs.want(s.env.Syncs.next())
+		s.env.Syncs.Ask()
 	}
 	return false
 }

@@ -19,7 +19,7 @@ type slowDisks struct {
 
 func (s *Replica) tellOfSlowDisk() {
 	behind := s.syncedCeiling != 0 && s.closed > s.syncedCeiling+SyncWait-silence
-	if !behind || s.env.Syncs.begun == s.env.Syncs.ended || s.env.Mono-s.toldSlowAt < IdleBeat {
+	if !behind || !s.env.Syncs.Running() || s.env.Mono-s.toldSlowAt < IdleBeat {
 		return
 	}
 	s.toldSlowAt = s.env.Mono

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/disk"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -18,7 +19,7 @@ type staging struct {
 	between incarnations
 	// entries follow on from the log, and syncs has the sync that each waits for.
 	entries []*mvcc.Entry
-	syncs   []syncNumber
+	syncs   []disk.SyncNumber
 }
 
 type incarnations struct{ epoch, sender, receiver uint64 }
@@ -57,7 +58,7 @@ func (s *Replica) stagedFrom(j int) (q *staging, end uint64) {
 
 // stage adds the new entries of a run from replica j's log, and returns them. It
 // adds none if the run would leave a gap.
-func (s *Replica) stage(j int, run *wire.Run, sync syncNumber) []*mvcc.Entry {
+func (s *Replica) stage(j int, run *wire.Run, sync disk.SyncNumber) []*mvcc.Entry {
 	q, end := s.stagedFrom(j)
 	if run.Prev > end || run.Last <= end || uint64(len(run.Entries)) != run.Last-run.Prev {
 		return nil
@@ -81,14 +82,14 @@ func (s *Replica) receiveRun(j int, run *wire.Run) {
 		s.storeRun(j, run) // which commits nothing
 		return
 	}
-	s.journalEntries(j, s.stage(j, run, s.env.Syncs.next()))
+	s.journalEntries(j, s.stage(j, run, s.env.Syncs.Next()))
 }
 
 // storeStaged stores the entries whose sync has ended.
 func (s *Replica) storeStaged() {
 	for _, j := range s.others() {
 		q, _ := s.stagedFrom(j)
-		n := slices.IndexFunc(q.syncs, func(sync syncNumber) bool { return !s.env.Syncs.done(sync) })
+		n := slices.IndexFunc(q.syncs, func(sync disk.SyncNumber) bool { return !s.env.Syncs.Done(sync) })
 		if n < 0 {
 			n = len(q.syncs)
 		}

@@ -99,7 +99,7 @@ func (s *Replica) tickTidings() {
 	s.passedOnAt = s.env.Mono
 	for r := range s.remotes {
 		if f := &s.origins[r].feed; s.env.Mono-f.farAt < silence {
-			for origin := range regionsIn(f.far.Silent &^ s.env.Retired) {
+			for origin := range topology.RegionsIn(f.far.Silent &^ s.env.Retired) {
 				s.passOnTidings(origin, r)
 			}
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -60,22 +61,13 @@ func (s *Replica) addRefusals(r stamp.Region, times stamp.Intervals) {
 // AddRefusedBeyondCut adds the outages of other regions that no cut has entered. Once that of
 // a third region has, its writes would not show here unless this one followed.
 func (s *Replica) AddRefusedBeyondCut(all *[stamp.MaxRegions]stamp.Intervals) {
-	for r := range regionsIn(s.refusing &^ s.env.Retired &^ (1 << s.home)) {
+	for r := range topology.RegionsIn(s.refusing &^ s.env.Retired &^ (1 << s.home)) {
 		times, first := s.refused[r], len(s.refused[r])
 		for first > 0 && times[first-1].From >= max(s.env.Cut[r], s.env.stalledAbroad[r]) {
 			first--
 		}
 		all[r] = all[r].Union(times[first:]...)
 	}
-}
-
-func (e *Env) stalledCut() (stalled stamp.Vector) {
-	for r, t := range e.Cut {
-		if t < e.Now-staleAfter && e.Retired&(1<<r) == 0 {
-			stalled[r] = t
-		}
-	}
-	return stalled
 }
 
 // copyRefusals takes on those of a copy's source.
@@ -117,7 +109,7 @@ func hasTimeIn(req *wire.Request, r stamp.Region, times stamp.Intervals) bool {
 
 // doubted reports whether the token may be of a history that the replica lacks.
 func (s *Replica) doubted(req *wire.Request) bool {
-	for r := range regionsIn(s.refusing &^ s.env.Retired) {
+	for r := range topology.RegionsIn(s.refusing &^ s.env.Retired) {
 		if s.refuses(req, r) || s.doubtsView(req, r) {
 			return true
 		}
@@ -130,12 +122,12 @@ func (s *Replica) doubted(req *wire.Request) bool {
 
 // doubtedForGood reports whether nobody is left who could vouch for a refused time.
 func (s *Replica) doubtedForGood(req *wire.Request) bool {
-	for r := range regionsIn(s.refusing & s.env.Retired) {
+	for r := range topology.RegionsIn(s.refusing & s.env.Retired) {
 		if req.Visited&(1<<r) != 0 && s.refuses(req, r) || hasTimeIn(req, r, s.outlivedOutages(r)) {
 			return true
 		}
 	}
-	for r := range regionsIn(s.refusing &^ s.env.Retired) {
+	for r := range topology.RegionsIn(s.refusing &^ s.env.Retired) {
 		times, heardAt := s.refused[r], s.origins[r].farAt
 		current := r == s.home || heardAt != 0 && s.env.Mono-heardAt < silence
 		if current && s.refuses(req, r) && s.env.AllHaveSpoken(times[len(times)-1].To) {
@@ -158,7 +150,7 @@ func (s *Replica) outlivedOutages(r stamp.Region) stamp.Intervals {
 // mayBeRefused reports whether some group of this region may refuse a time. One that kept
 // an active replica has no outage of its own, but knows that nobody served then.
 func (s *Replica) mayBeRefused(t stamp.Time) bool {
-	return s.refused[s.home].Has(t) || s.env.Uptime.lacks(t)
+	return s.refused[s.home].Has(t) || s.env.Uptime.Lacks(t)
 }
 
 // namesUnheardTime reports whether cut is past the watermark of a region that has yet

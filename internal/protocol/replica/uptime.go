@@ -4,44 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
-
-// Uptime is when some group of a region is known to have been serving. Tokens can have got
-// those times from it. The node's replicas add to it, and pings spread it.
-type Uptime struct{ stamp.Intervals }
-
-// Add merges more such times. Only the latest stretches are remembered.
-func (u *Uptime) Add(more ...stamp.Interval) { u.Intervals = u.Recent(more...) }
-
-// Digest changes with the uptime, unless only its end has moved on.
-func (u *Uptime) Digest() (sum stamp.Time) {
-	for i, in := range u.Intervals {
-		sum += in.From
-		if i > 0 {
-			sum -= u.Intervals[i-1].To
-		}
-	}
-	return sum
-}
-
-// lacks reports whether nobody is known to have served at t, though that is not too old to tell.
-func (u *Uptime) lacks(t stamp.Time) bool {
-	return len(u.Intervals) > 0 && t > u.Intervals[0].From && !u.Has(t)
-}
-
-// MayLieInOutage reports whether t lies between two stretches.
-func (u *Uptime) MayLieInOutage(t stamp.Time) bool { return t <= u.began() && u.lacks(t) }
-
-// began returns the start of the last stretch, or zero.
-func (u *Uptime) began() stamp.Time {
-	if len(u.Intervals) == 0 {
-		return 0
-	}
-	return u.Intervals[len(u.Intervals)-1].From
-}
 
 // noteUptime adds the times that tokens can have got from this replica lately.
 func (s *Replica) noteUptime() {
@@ -57,7 +24,7 @@ func (s *Replica) noteUptime() {
 // outage, however short, vouches only for its end.
 func (s *Replica) extendUptime(last, t stamp.Time) {
 	if t-last > silence || s.doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
-		last = max(last, t-uptimeStep)
+		last = max(last, t-recovery.UptimeStep)
 	}
 	s.env.Uptime.Extend(stamp.Interval{From: last, To: t})
 }
@@ -66,7 +33,7 @@ func (s *Replica) extendUptime(last, t stamp.Time) {
 // again after a restart may lie in the outage.
 func (s *Replica) noteStamp(safe stamp.Time) {
 	h, again := &s.history, s.stampedAgain(safe)
-	if s.started && (again || safe <= s.env.Uptime.began() || safe-h.newest > silence) && !s.env.Uptime.Has(safe) {
+	if s.started && (again || safe <= s.env.Uptime.Began() || safe-h.newest > silence) && !s.env.Uptime.Has(safe) {
 		s.env.Uptime.Extend(stamp.Interval{From: safe - 1, To: safe})
 	}
 	if !again {
@@ -90,7 +57,7 @@ func (s *Replica) stampedAgain(safe stamp.Time) bool {
 // ended, and the ceiling's lead does not hide the writes after a snapshot.
 func (s *Replica) coverUptime() {
 	s.attend()
-	if s.watermark[s.home]-s.env.journalledUp >= step {
+	if s.watermark[s.home]-s.env.JournalledUp >= step {
 		s.journalUptime()
 	}
 }
@@ -107,7 +74,7 @@ func (s *Replica) coverHorizon() {
 // are about to get. Those of another region get a stream's watermark, and its replicas may
 // no longer remember it by the time that an audit asks them.
 func (s *Replica) coverGiven(t stamp.Time) {
-	if t > s.env.journalledUp {
+	if t > s.env.JournalledUp {
 		s.journalUptime()
 	}
 }
@@ -139,7 +106,7 @@ func (s *Replica) reached() stamp.Time {
 }
 
 // diskEnd returns how far the journal shows the node serving while it had this replica active.
-func (s *Replica) diskEnd() stamp.Time { return cmp.Or(s.history.end.Reached, s.env.replayedUp) }
+func (s *Replica) diskEnd() stamp.Time { return cmp.Or(s.history.end.Reached, s.env.ReplayedUp) }
 
 // noteEnd journals where a replica stopped being active. The journal's own end tells that only
 // until other replicas of the node go on, and a further restart must not take theirs for it.
@@ -156,10 +123,10 @@ func (s *Replica) replayUptime() {
 	committed := s.history.newest
 	// Its last entries may have been acknowledged before the journal noted that.
 	s.history.newest = max(s.history.newest, s.lastFrom)
-	s.env.replayedUp, s.env.replayedCeiling = max(s.env.replayedUp, s.reached()), max(s.env.replayedCeiling, s.ceiling)
-	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling(), s.reached())
+	s.env.ReplayedUp, s.env.ReplayedCeiling = max(s.env.ReplayedUp, s.reached()), max(s.env.ReplayedCeiling, s.ceiling)
+	s.env.Restarts.Ceiling = max(s.env.Restarts.Ceiling, s.Ceiling(), s.reached())
 	s.history.attended = cmp.Or(s.history.end.Attended, s.reached())
-	s.env.Uptime.Extend(stamp.Interval{From: s.env.Uptime.began(), To: s.watermark[s.home]})
+	s.env.Uptime.Extend(stamp.Interval{From: s.env.Uptime.Began(), To: s.watermark[s.home]})
 	// An entry that it stamped alone may be much later than the last that tokens can name.
 	if committed > s.watermark[s.home] {
 		s.extendUptime(s.watermark[s.home], committed)

@@ -56,7 +56,7 @@ func (s *Replica) occasion() occasion { return occasion{s.env.Scopes.Version, s.
 
 // awaitsRetired reports whether more writes of a retired region may come.
 func (s *Replica) awaitsRetired() bool {
-	for r := range regionsIn(s.env.Retired) {
+	for r := range topology.RegionsIn(s.env.Retired) {
 		if s.regions.Has(r) && !s.holdsAll(r) {
 			return true
 		}

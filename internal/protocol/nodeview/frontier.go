@@ -1,4 +1,4 @@
-package replica
+package nodeview
 
 import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
@@ -43,22 +43,30 @@ const (
 	Unheard
 )
 
-// Listen brings region r's frontier up to date, and judges it. A node that has no
+// Inbound is what one active replica knows of another region's writes.
+type Inbound struct {
+	// Held is the furthest that it knows anybody to hold them, and Direct how far its own stream has come.
+	Held, Direct stamp.Time
+	// Patience is how long that stream's next message may take.
+	Patience stamp.Time
+}
+
+// Hear brings region r's frontier up to date, and judges it. A node that has no
 // active replica passes nil, and goes by the regional cut alone.
-func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
-	f, at, patience := &e.frontiers[r], e.Cut[r], silentAfter
-	if s != nil {
-		at, patience = max(at, s.watermark[r], s.knownReach(r)), s.origins[r].patience
-		f.direct.note(s.origins[r].direct, e.Mono)
+func (v *View) Hear(r stamp.Region, in *Inbound) Hearing {
+	f, at, patience := &v.frontiers[r], v.Cut[r], SilentAfter
+	if in != nil {
+		at, patience = max(at, in.Held), in.Patience
+		f.direct.note(in.Direct, v.Mono)
 	}
-	f.note(at, e.Mono)
-	if floor := e.Floor()[r]; floor != f.floor {
-		f.floor, f.floorRoseAt = floor, e.Mono
+	f.note(at, v.Mono)
+	if floor := v.Floor()[r]; floor != f.floor {
+		f.floor, f.floorRoseAt = floor, v.Mono
 	}
 	switch {
-	case f.at != 0 && f.stillFor(e.TickDueAt)-e.Tuning.CutGrace > max(2*patience, silentAfter):
+	case f.at != 0 && f.stillFor(v.TickDueAt)-v.Tuning.CutGrace > max(2*patience, SilentAfter):
 		return Unheard
-	case f.stillFor(e.Mono)-e.Tuning.CutGrace > patience:
+	case f.stillFor(v.Mono)-v.Tuning.CutGrace > patience:
 		return Late
 	}
 	return Heard

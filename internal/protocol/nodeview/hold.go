@@ -1,6 +1,9 @@
-package replica
+package nodeview
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // Hold keeps the floor behind the regional cut, for the regions of a scope that this one
 // is outside of. No other region can pass on the scope's writes. So if one of its regions
@@ -13,10 +16,10 @@ type Hold struct {
 }
 
 // Floor returns how far other regions' writes are shown to a session that does not need them.
-func (e *Env) Floor() stamp.Vector {
-	floor := e.Cut
-	for r := range regionsIn(e.Hold.Regions &^ e.Sealed) {
-		floor[r] = min(floor[r], e.Hold.At[r])
+func (v *View) Floor() stamp.Vector {
+	floor := v.Cut
+	for r := range topology.RegionsIn(v.Hold.Regions &^ v.Sealed) {
+		floor[r] = min(floor[r], v.Hold.At[r])
 	}
 	return floor
 }

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"cmp"
@@ -39,13 +39,13 @@ func (r *Restarts) mergeOld(more wire.Restart) (changed bool) {
 }
 
 // OldRestarts returns those that are no longer among the latest.
-func (e *Env) OldRestarts() *wire.OldRestarts { return &wire.OldRestarts{Restarts: e.Restarts.old} }
+func (l *Ledger) OldRestarts() *wire.OldRestarts { return &wire.OldRestarts{Restarts: l.Restarts.old} }
 
 // ReplayOldRestarts merges more, and returns those that were new.
-func (e *Env) ReplayOldRestarts(m *wire.OldRestarts) (news *wire.OldRestarts) {
+func (l *Ledger) ReplayOldRestarts(m *wire.OldRestarts) (news *wire.OldRestarts) {
 	news = &wire.OldRestarts{}
 	for _, r := range m.Restarts {
-		if e.Restarts.mergeOld(r) {
+		if l.Restarts.mergeOld(r) {
 			news.Restarts = append(news.Restarts, r)
 		}
 	}

@@ -1,8 +1,10 @@
-package replica
+package recovery
 
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -23,8 +25,8 @@ type destroyed struct {
 }
 
 // ReplayDestroyed merges more, and reports whether any of it was new.
-func (e *Env) ReplayDestroyed(more *wire.Destroyed) (changed bool) {
-	own := &e.Restarts.destroyed
+func (l *Ledger) ReplayDestroyed(more *wire.Destroyed) (changed bool) {
+	own := &l.Restarts.Destroyed
 	for r, times := range more.Times {
 		if all := own.Times[r].Union(times...); !slices.Equal(all, own.Times[r]) {
 			own.Times[r], own.regions, changed = all, own.regions|1<<r, true
@@ -34,32 +36,25 @@ func (e *Env) ReplayDestroyed(more *wire.Destroyed) (changed bool) {
 }
 
 // HearDestroyed merges what another node knows.
-func (e *Env) HearDestroyed(theirs *wire.Destroyed) {
-	if e.ReplayDestroyed(theirs) {
-		e.Restarts.Changes++
-		e.Journal.Put(0, e.Destroyed())
-		e.Syncs.want(e.Syncs.next())
-		e.Promised = true
+func (l *Ledger) HearDestroyed(theirs *wire.Destroyed) {
+	if l.ReplayDestroyed(theirs) {
+		l.Restarts.Changes++
+		l.out.Promise(l.Destroyed())
+		l.out.Syncs.Ask()
 	}
 }
 
 // Destroyed returns all that the node knows.
-func (e *Env) Destroyed() *wire.Destroyed { return &e.Restarts.destroyed.Destroyed }
+func (l *Ledger) Destroyed() *wire.Destroyed { return &l.Restarts.Destroyed.Destroyed }
 
-func (s *Replica) announceDestroyed(r stamp.Region, times stamp.Interval) {
-	var m wire.Destroyed
-	m.Times[r] = stamp.Intervals{times}
-	s.env.HearDestroyed(&m)
-}
-
-// noteDependent adds a write's dependencies from before a restart to the record of that.
+// NoteDependent adds a write's dependencies from before a restart to the record of that.
 // Plain restarts have such writes too, so the news waits for the next ping. One goes
 // out as soon as the node hears of destroyed times.
-func (e *Env) noteDependent(write *wire.Request) {
-	if write.Era >= e.Restarts.Restarts.Last() {
+func (l *Ledger) NoteDependent(write *wire.Request) {
+	if write.Era >= l.Restarts.Restarts.Last() {
 		return
 	}
-	all, changed := e.Restarts.Restarts, false
+	all, changed := l.Restarts.Restarts, false
 	for _, times := range [...]*stamp.Vector{&write.Cut, &write.Before} {
 		for r, t := range times {
 			for i := len(all) - 1; t != 0 && i >= 0 && all[i].Name >= max(t, write.Era+1); i-- {
@@ -70,38 +65,26 @@ func (e *Env) noteDependent(write *wire.Request) {
 		}
 	}
 	if changed {
-		e.Journal.Put(0, &e.Restarts.Restarted)
+		l.out.Journal.Put(0, &l.Restarts.Restarted)
 	}
 }
 
-// hiddenBy returns a time that covers the versions of a region's destroyed writes, if a
+// HiddenBy returns a time that covers the versions of a region's destroyed writes, if a
 // surviving write may depend on one, and otherwise zero.
-func (r *Restarts) hiddenBy(region stamp.Region, destroyed stamp.Interval) stamp.Time {
+func (r *Restarts) HiddenBy(region stamp.Region, destroyed stamp.Interval) stamp.Time {
 	all := r.Restarts
 	i := all.After(destroyed.To - 1)
 	if all.Forgot(destroyed.To) || i == len(all) || all[i].Depended[region] <= destroyed.From {
 		return 0
 	}
-	return max(destroyed.To, all[i].Depended[region]+MaxLead)
+	return max(destroyed.To, all[i].Depended[region]+nodeview.MaxLead)
 }
 
-// hideForDependents hides what destroyed writes may have replaced, once a write is known
-// to depend on one. All replicas of the shard come to the same, from the same records.
-func (s *Replica) hideForDependents() {
-	for r := range regionsIn(s.lossy) {
-		if loss := &s.origins[r].loss; loss.Destroyed.To != 0 {
-			if hides := min(loss.At, s.env.Restarts.hiddenBy(r, loss.Destroyed)); hides > loss.Hides {
-				loss.Hides, loss.Spares = hides, 0
-			}
-		}
-	}
-}
-
-// mayPrecede reports whether a destroyed write may be in a writer's past. A session
+// MayPrecede reports whether a destroyed write may be in a writer's past. A session
 // that began after the loss cannot have seen one. Times without an end went with a retired
 // region. Every floor lies among those, but only a session that was there saw their writes.
-func (d *destroyed) mayPrecede(write *wire.Request) bool {
-	for r := range regionsIn(d.regions) {
+func (d *destroyed) MayPrecede(write *wire.Request) bool {
+	for r := range topology.RegionsIn(d.regions) {
 		for i, in := range d.Times[r] {
 			if in.To == stamp.Never && write.Visited&(1<<r) == 0 {
 				continue

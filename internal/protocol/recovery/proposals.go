@@ -1,8 +1,9 @@
-package replica
+package recovery
 
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/disk"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -22,7 +23,7 @@ type proposals []proposal
 // proposal is a name that this node has journalled, and has not heard announced.
 type proposal struct {
 	wire.Offer
-	sync syncNumber
+	sync disk.SyncNumber
 	// seconded says that another node's disk has it.
 	seconded bool
 }
@@ -32,39 +33,37 @@ func (all proposals) index(name stamp.Time) int {
 }
 
 // proposeSince proposes a restart from time t on, unless one has been.
-func (e *Env) proposeSince(t stamp.Time) {
-	if slices.ContainsFunc(e.Restarts.proposals, func(p proposal) bool { return p.Name >= t }) {
+func (l *Ledger) proposeSince(t stamp.Time) {
+	if slices.ContainsFunc(l.Restarts.proposals, func(p proposal) bool { return p.Name >= t }) {
 		return
 	}
-	name := max(e.Now, t)
+	name := max(l.view.Now, t)
 	// A clock that begins again from the journal shows the same time at each such start.
-	if wait := e.replayedCeiling - name; wait > 0 {
-		name += stamp.Time(e.Rand.Int64N(int64(wait)))
+	if wait := l.ReplayedCeiling - name; wait > 0 {
+		name += stamp.Time(l.dice.Int64N(int64(wait)))
 	}
-	e.addProposal(wire.Offer{Name: name, Since: t})
-	e.journalProposals()
+	l.addProposal(wire.Offer{Name: name, Since: t})
+	l.journalProposals()
 }
 
 // addProposal reports whether the name is new. It counts as synced after the next sync.
-func (e *Env) addProposal(offer wire.Offer) bool {
-	own := &e.Restarts
+func (l *Ledger) addProposal(offer wire.Offer) bool {
+	own := &l.Restarts
 	if own.needless(offer) || own.proposals.index(offer.Name) >= 0 {
 		return false
 	}
-	own.proposals = append(own.proposals, proposal{Offer: offer, sync: e.Syncs.next()})
-	e.Syncs.want(e.Syncs.next())
+	own.proposals = append(own.proposals, proposal{Offer: offer, sync: l.out.Syncs.Ask()})
 	return true
 }
 
-func (e *Env) journalProposals() {
-	e.Journal.Put(0, e.Proposed())
-	e.Promised = true
+func (l *Ledger) journalProposals() {
+	l.out.Promise(l.Proposed())
 }
 
 // Proposed returns the journal's record of the proposals.
-func (e *Env) Proposed() *wire.Proposed {
+func (l *Ledger) Proposed() *wire.Proposed {
 	m := &wire.Proposed{}
-	for _, p := range e.Restarts.proposals {
+	for _, p := range l.Restarts.proposals {
 		m.Names = append(m.Names, p.Name)
 	}
 	return m
@@ -72,27 +71,27 @@ func (e *Env) Proposed() *wire.Proposed {
 
 // ReplayProposed applies a frame of the journal. Tokens may have been given these names,
 // so no other will do.
-func (e *Env) ReplayProposed(m *wire.Proposed) {
-	e.Restarts.proposals = nil
+func (l *Ledger) ReplayProposed(m *wire.Proposed) {
+	l.Restarts.proposals = nil
 	for _, name := range m.Names {
-		e.addProposal(wire.Offer{Name: name, Since: stamp.Never})
+		l.addProposal(wire.Offer{Name: name, Since: stamp.Never})
 	}
 }
 
 // LastNamed returns the latest name that the node has journalled, announced or not. Groups
 // wait for the clock to pass it, so that must not start again far behind.
-func (e *Env) LastNamed() stamp.Time {
-	last := e.Restart
-	for _, p := range e.Restarts.proposals {
+func (l *Ledger) LastNamed() stamp.Time {
+	last := l.view.Restart
+	for _, p := range l.Restarts.proposals {
 		last = max(last, p.Name)
 	}
 	return last
 }
 
 // Offers returns the proposals that are on this node's disk.
-func (e *Env) Offers() (offers []wire.Offer) {
-	for _, p := range e.Restarts.proposals {
-		if e.Syncs.done(p.sync) {
+func (l *Ledger) Offers() (offers []wire.Offer) {
+	for _, p := range l.Restarts.proposals {
+		if l.out.Syncs.Done(p.sync) {
 			offers = append(offers, p.Offer)
 		}
 	}
@@ -100,35 +99,35 @@ func (e *Env) Offers() (offers []wire.Offer) {
 }
 
 // HearOffers takes another node's Offers.
-func (e *Env) HearOffers(offers []wire.Offer) {
+func (l *Ledger) HearOffers(offers []wire.Offer) {
 	for _, offer := range offers {
-		if e.addProposal(offer) {
-			e.journalProposals()
+		if l.addProposal(offer) {
+			l.journalProposals()
 		}
-		if i := e.Restarts.proposals.index(offer.Name); i >= 0 {
-			p := &e.Restarts.proposals[i]
+		if i := l.Restarts.proposals.index(offer.Name); i >= 0 {
+			p := &l.Restarts.proposals[i]
 			p.seconded, p.Since = true, max(p.Since, offer.Since)
 		}
 	}
-	e.announceSeconded()
+	l.announceSeconded()
 }
 
 // SyncedProposals goes on with those that waited for the sync that has just ended.
-func (e *Env) SyncedProposals() {
-	e.announceSeconded()
-	if slices.ContainsFunc(e.Restarts.proposals, func(p proposal) bool { return p.sync == e.Syncs.ended }) {
-		e.Restarts.Changes++
+func (l *Ledger) SyncedProposals() {
+	l.announceSeconded()
+	if slices.ContainsFunc(l.Restarts.proposals, func(p proposal) bool { return p.sync == l.out.Syncs.Last() }) {
+		l.Restarts.Changes++
 	}
 }
 
-func (e *Env) announceSeconded() {
+func (l *Ledger) announceSeconded() {
 	var safe wire.Restarts
-	for _, p := range e.Restarts.proposals {
-		if p.seconded && e.Syncs.done(p.sync) {
+	for _, p := range l.Restarts.proposals {
+		if p.seconded && l.out.Syncs.Done(p.sync) {
 			safe.Merge(wire.Restart{Name: p.Name})
 		}
 	}
-	e.HearRestarts(safe)
+	l.HearRestarts(safe)
 }
 
 func (r *Restarts) needless(offer wire.Offer) bool {
