@@ -3,12 +3,16 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
+
+// errNoTurn makes a call fall back. A fill out of turn could cancel that of the lease's holder.
+var errNoTurn = fmt.Errorf("%w: another caller has been loading the key for too long", ErrTryAgain)
 
 // lease is a filler's turn to load. It is on one key, even for a page: callers that held
 // some of each other's keys would each wait, or each query the database.
@@ -48,7 +52,7 @@ func (f *filler) awaitLease(ctx context.Context, giveUpAt time.Time) error {
 		err := f.client.lookUp(ctx, []*slot{s}, "LEASE", f.lease.id)
 		if errors.Is(err, ErrNoPerm) {
 			f.lease.refusal = err
-			break
+			return f.client.lookUp(ctx, []*slot{s})
 		}
 		if s.value != nil || s.ticket != nil || err != nil {
 			return err
@@ -57,7 +61,7 @@ func (f *filler) awaitLease(ctx context.Context, giveUpAt time.Time) error {
 			return ctx.Err()
 		}
 	}
-	return f.client.lookUp(ctx, []*slot{s})
+	return errNoTurn
 }
 
 // holdLease renews the lease until end is called. That lets another caller load at once,

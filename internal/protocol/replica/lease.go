@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
 
 // leases lets one of the clients that miss a key load it, while the others ask
 // again. They only spare the database: no promise depends on them, so they are
@@ -12,21 +15,30 @@ type leases struct {
 }
 
 type loadLease struct {
-	loader       uint64
-	since, until stamp.Time
+	loader uint64
+	until  stamp.Time
 	// missed is the version that the loader's miss saw. Its fill cannot answer a
 	// miss that has seen a higher one.
 	missed stamp.Version
 	// failures counts the loaders that gave it up.
 	failures int
-	// outranked says that the miss followed a clash with a fill of a region that goes first.
-	outranked bool
 }
 
-const (
-	// otherRegion holds a lease while this one waits for its fill. Clients' loaders are odd.
-	otherRegion = 2
-)
+// givesTurn reports whether a loader that has missed should load the key.
+//
+// Loads that overlap cancel each other if their bytes differ, and each then prompts another. So
+// after a clash there is one load at a time: no lease ends early, and a region waits for as long
+// as one with a lower number needs to fill the key again.
+func (s *Replica) givesTurn(hash, loader uint64, missed stamp.Version, clash mvcc.Clash) bool {
+	// One term is for that region's last lease to lapse, and one for its fill's way here.
+	wait := min(clash.Took, longestLoad) + 2*leaseTerm
+	for _, filled := range clash.Filled[:s.home] {
+		if filled != 0 && s.env.Now < filled+wait {
+			return false
+		}
+	}
+	return s.leases.acquire(hash, loader, missed, clash != mvcc.Clash{}, s.env.Mono)
+}
 
 func (ls *leases) find(hash uint64, now stamp.Time) loadLease {
 	l, ok := ls.newer[hash]
@@ -49,23 +61,17 @@ func (ls *leases) put(hash uint64, l loadLease) {
 }
 
 // acquire reports whether the loader should load the key. It may ask more than once.
-//
-// Regions learn of a clash together, so a row that differs at each load would clash for
-// ever. After two in a row, an outranked region sits out one load.
-func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, outranked bool, now stamp.Time) bool {
+func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, clashed bool, now stamp.Time) bool {
 	l := ls.find(hash, now)
 	switch {
-	case l.missed.Less(missed) && l.outranked && outranked:
-		ls.put(hash, loadLease{loader: otherRegion, until: now + leaseTerm + (now - l.since), missed: missed})
-		return false
-	case l.missed.Less(missed) && (l.loader != otherRegion || !outranked):
-		l = loadLease{missed: missed, outranked: outranked}
+	case l.missed.Less(missed) && (!clashed || l.loader == 0):
+		l = loadLease{missed: missed}
 	case l.loader == loader || l.failures >= maxFailures:
 		return true
 	case l.loader != 0:
 		return false
 	}
-	l.loader, l.since, l.until = loader, now, now+leaseTerm
+	l.loader, l.until = loader, now+leaseTerm
 	ls.put(hash, l)
 	return true
 }

@@ -24,21 +24,13 @@ func TestOnlyItsHolderRenewsALease(t *testing.T) {
 	}
 }
 
-func TestAfterTwoClashesAnOutrankedRegionSitsOutOneLoad(t *testing.T) {
-	const key, loader, load = 7, 1, 2 * stamp.Second
-	var ls leases
-	now := start
-	if !ls.acquire(key, loader, stamp.Version{Time: 1}, true, now) {
-		t.Fatal("it waited after one clash")
-	}
-	for ; now < start+load; now += 100 * ms {
-		ls.expire(now)
-		ls.renew(key, loader, now)
-	}
-	for ; !ls.acquire(key, loader, stamp.Version{Time: 2}, true, now); now += 100 * ms {
-		ls.expire(now)
-	}
-	if waited := now - start - load; waited != load+leaseTerm {
-		t.Errorf("it waited for %v", waited)
+func TestAWriteEndsALeaseAndAClashDoesNot(t *testing.T) {
+	const key, holder, waiter = 7, 1, 3
+	for _, clashed := range []bool{false, true} {
+		var ls leases
+		ls.acquire(key, holder, stamp.Version{Time: 1}, false, start)
+		if got := ls.acquire(key, waiter, stamp.Version{Time: 2}, clashed, start); got == clashed {
+			t.Errorf("with clashed %t, the waiter's turn is %t", clashed, got)
+		}
 	}
 }

@@ -97,22 +97,27 @@ func SetInterchangeable(fill *Record) {
 	fill.History = h.appendTo(nil, fill)
 }
 
-// Contenders returns a bit for each region whose fills of key have cancelled each other,
-// if that is why the view shows no value.
-func (s *Store) Contenders(hash uint64, key []byte, view *View) (regions uint8) {
+// Clash describes a key whose fills have cancelled each other. It is zero for any other.
+type Clash struct {
+	// Filled has the time of each region's last fill.
+	Filled stamp.Vector
+	// Took is about how long a load of the key takes.
+	Took stamp.Time
+}
+
+// ClashOf returns the clash, if that is why the view shows no value of key.
+func (s *Store) ClashOf(hash uint64, key []byte, view *View) (clash Clash) {
 	shown, _ := s.Find(hash, key, view)
 	if shown.Flags != Dead|Filled {
-		return 0
+		return clash
 	}
-	fill := historyOf(&shown)
 	_, fills, _ := s.describe(hash, key, view, 0)
-	if !fill.clashesWith(fills) {
-		return 0
+	if !historyOf(&shown).clashesWith(fills) {
+		return clash
 	}
 	for _, r := range fills {
-		if r.at > fill.miss.saw(r.log) {
-			regions |= 1 << (r.log / stamp.LogsPerRegion)
-		}
+		clash.Filled.Raise(stamp.Region(r.log/stamp.LogsPerRegion), r.at)
 	}
-	return regions
+	clash.Took = clash.Filled.Max() - CurrentAt(&shown)
+	return clash
 }

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// loadInTurn asks for the fare's lease. If it gets that, it fills the key after a while, with bytes of its own.
+func (w *world) loadInTurn(m *machine, takes stamp.Time, loads *int) {
+	loader := w.Uint64() | 1
+	ask := func(load *wire.LoadOptions, done func(*node.Op)) {
+		m.submit(&node.Op{Kind: node.Get, Keys: [][]byte{[]byte("fare")}, ReadsThrough: true, Load: load, Done: done})
+	}
+	ask(&wire.LoadOptions{Loader: loader}, func(miss *node.Op) {
+		if miss.Err != nil || miss.Results[0].Ticket.Miss == nil {
+			return
+		}
+		*loads++
+		for at := 150 * ms; at < takes; at += 150 * ms {
+			w.after(at, func() { ask(&wire.LoadOptions{Loader: loader, Renew: true}, func(*node.Op) {}) })
+		}
+		fill := &node.Op{Kind: node.Fill, Keys: miss.Keys, Value: fmt.Append(nil, loader), Token: miss.Token, Ticket: miss.Results[0].Ticket, Done: func(*node.Op) {}}
+		w.after(takes, func() { m.submit(fill) })
+	})
+}
+
+func TestRacingFillsEndWithARowCached(t *testing.T) {
+	for _, takes := range []stamp.Time{5 * ms, 500 * ms, 2 * second} {
+		t.Run(takes.Duration().String(), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
+				w.runFor(second)
+				loads := 0
+				for end := w.now + 5*(takes+second); w.now < end; w.runFor(w.spread(ms, 20*ms)) {
+					w.loadInTurn(w.regions[w.IntN(3)][0], takes, &loads)
+				}
+				for _, region := range w.regions {
+					if !w.must(region[0], "fare", node.Op{Kind: node.Get}).Results[0].Found || loads > 8 {
+						w.failf("after %d loads, the fills have not ended with a row at %v", loads, region[0])
+					}
+				}
+			})
+		})
+	}
+}
