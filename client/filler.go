@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -249,7 +250,7 @@ func (s *slot) needsPrimary(c *Client) bool {
 
 // loadAndFill gives the missing keys rows that the session may see.
 func (f *filler) loadAndFill(ctx context.Context) error {
-	if slices.ContainsFunc(f.missing, func(s *slot) bool { return s.needsPrimary(f.client) }) {
+	if slices.ContainsFunc(f.missing, func(s *slot) bool { return s.needsPrimary(f.client) }) || !f.opts.allowsStandby(ctx) {
 		f.from = Primary
 	}
 	for again := false; len(f.missing) > 0; again, f.from = true, Primary {
@@ -341,7 +342,7 @@ func knownRevision(err error) (revision int64) {
 func (c *Client) beginQuick(ctx context.Context, keys ...string) (*batch, error) {
 	b, err := c.begin(ctx, keys...)
 	if err == nil {
-		b.timeout, b.failFast = min(cachePatience, c.opts.Timeout), true
+		b.timeout, b.failFast = min(cmp.Or(c.opts.FallbackAfter, cachePatience), c.opts.Timeout), true
 	}
 	return b, err
 }

@@ -9,7 +9,7 @@ import (
 type Source uint8
 
 const (
-	// AnyCopy allows a standby that lags by less than a minute.
+	// AnyCopy allows a standby. A Loader gets it only if RowOptions.StandbyLag reports under 30 s.
 	AnyCopy Source = iota
 	// Primary asks for the row as it is now.
 	Primary
@@ -58,6 +58,18 @@ type RowOptions struct {
 	Group string
 	// GroupOf, if set, takes the place of Group. It returns "" for a key with none.
 	GroupOf func(key string) string
+	// StandbyLag reports how far the loader's slowest standby is behind the primary. It is called after
+	// a miss. If it is nil, fails, or reports 30 s or more, the loader is asked for the Primary.
+	StandbyLag func(context.Context) (time.Duration, error)
+}
+
+// allowsStandby reports whether the cache still knows of every change that a standby may lack.
+func (o *RowOptions) allowsStandby(ctx context.Context) bool {
+	if o.StandbyLag == nil {
+		return false
+	}
+	lag, err := o.StandbyLag(ctx)
+	return err == nil && lag >= 0 && lag < maxReportedLag
 }
 
 // GetOrLoad returns the value of key. On a miss it calls load, caches the

@@ -35,12 +35,12 @@ func TestRowThatTheCacheCannotJudgeComesFromThePrimary(t *testing.T) {
 		scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 			f.answerWith(func(r request) string { return map[string]string{story.command: story.answer}[r.words[0]] })
 			var asked []client.Source
-			row, err := c.GetOrLoadRow(ctx, "absent", client.RowOptions{}, copies(1, 2, &asked))
+			row, err := c.GetOrLoadRow(ctx, "absent", client.RowOptions{StandbyLag: noLag}, copies(1, 2, &asked))
 			if string(row) != "2" || err != nil || !slices.Equal(asked, story.want) {
 				t.Errorf("%+v: got %q, %v from %v", story, row, err, asked)
 			}
 			if story.answer == stale {
-				_, err = c.GetOrLoadRow(ctx, "absent", client.RowOptions{}, copies(1, 1, &asked))
+				_, err = c.GetOrLoadRow(ctx, "absent", client.RowOptions{StandbyLag: noLag}, copies(1, 1, &asked))
 				wantError(t, err, client.ErrStale)
 			}
 		})
@@ -61,3 +61,5 @@ func TestUnreachableCacheIsPassedOverAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func noLag(context.Context) (time.Duration, error) { return 0, nil }

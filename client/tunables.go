@@ -201,7 +201,10 @@ const (
 	// warnEvery spaces the warnings of fallbacks, since an outage makes one of every read.
 	warnEvery = 10 * time.Second
 
-	// cachePatience is how long a call that can turn to the database waits for the cache.
+	// maxReportedLag is half of the time for which servers remember a revision, since a report may be some seconds old.
+	maxReportedLag = 30 * time.Second
+
+	// cachePatience is the default of Options.FallbackAfter.
 	cachePatience = 300 * time.Millisecond
 
 	// loaderPatience is how long a caller waits for others' loads, and makes them wait for its own.

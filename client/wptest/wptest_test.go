@@ -130,7 +130,7 @@ func TestThePrimaryIsAskedWhenRevisionsLeaveARowInDoubt(t *testing.T) {
 		return []byte("old"), 1, nil
 	}
 	for key, value := range map[string]string{"overtaken": "new", "deleted": "new", "set late": "new", "in order": "new", "long ago": "old"} {
-		if got, err := cache.GetOrLoadRow(ctx, key, client.RowOptions{}, load); err != nil || string(got) != value {
+		if got, err := cache.GetOrLoadRow(ctx, key, client.RowOptions{StandbyLag: noLag}, load); err != nil || string(got) != value {
 			t.Errorf("%s is %q (%v), want %q", key, got, err, value)
 		}
 		want(ctx, t, cache, key, value)
@@ -158,3 +158,5 @@ func TestARacingLoadReplacesASetRowAndNoSet(t *testing.T) {
 		wantRow(t, got, errors.Join(errFirst, err), kept)
 	}
 }
+
+func noLag(context.Context) (time.Duration, error) { return 0, nil }

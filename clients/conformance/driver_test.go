@@ -30,7 +30,7 @@ import (
 // for larkspur.test. The body for /lines has a program on each line, which runs as it arrives.
 type program struct {
 	// Cache is the client's addresses, after the word "several" for a client of one of several
-	// clusters. A driver keeps one client for each list.
+	// clusters, or "patient" for one that falls back only after 5 s. A driver keeps one client for each list.
 	Cache []string `json:"cache"`
 	Steps []step   `json:"steps"`
 }
@@ -67,6 +67,8 @@ type step struct {
 	URL      string   `json:"url"`
 	Group    string   `json:"group"`
 	Revision int64    `json:"revision,omitempty"`
+	// LagMs is what a row or a page reports of its standby. If it is negative, that report fails.
+	LagMs int `json:"lagMs"`
 
 	Headers map[string]string `json:"headers,omitempty"`
 	Steps   []step            `json:"steps,omitempty"`
@@ -165,6 +167,9 @@ func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, e
 	if addrs[0] == "several" {
 		opts = client.Options{Addrs: addrs[1:], SeveralClusters: true}
 	}
+	if addrs[0] == "patient" {
+		opts = client.Options{Addrs: addrs[1:], FallbackAfter: 5 * time.Second}
+	}
 	cache, err := client.Dial(ctx, opts)
 	if err != nil {
 		return nil, err
@@ -209,11 +214,11 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	case "invalidate":
 		return "ok", cache.Invalidate(ctx, s.Group)
 	case "row":
-		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, Group: s.Group}, s.loadRow)
+		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, Group: s.Group, StandbyLag: s.lag}, s.loadRow)
 		return show(value), err
 	case "page":
 		groupOf := func(key string) string { _, group, _ := strings.Cut(key, "@"); return group }
-		values, err := cache.GetOrLoadRows(ctx, s.Keys, client.RowOptions{TTL: ttl, GroupOf: groupOf}, s.loadRows)
+		values, err := cache.GetOrLoadRows(ctx, s.Keys, client.RowOptions{TTL: ttl, GroupOf: groupOf, StandbyLag: s.lag}, s.loadRows)
 		return show(values...), err
 	case "fallbacks":
 		return fmt.Sprint(cache.Stats().Fallbacks), nil

@@ -33,12 +33,15 @@ func (s *stage) page(database func(from string, keys []string) []string, keys ..
 func pageOfRows(s *stage) {
 	var commands atomic.Int32
 	var seen sync.Map // on a busy machine the relay seems silent, and gets copies
-	counted := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+	counted, requireNoFallback := s.patient(s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
 		if _, copied := seen.LoadOrStore(strings.Join(words, " "), true); !copied && strings.HasPrefix(words[0], "WP.") {
 			commands.Add(1)
 		}
 		return pass()
-	})
+	}))
+	defer requireNoFallback()
+	s.east, _ = s.patient(s.east)
+	s.west, _ = s.patient(s.west)
 	queries := make(chan string, 16)
 	database := func(from string, keys []string) (rows []string) {
 		queries <- from + ":" + strings.Join(slices.Sorted(slices.Values(keys)), ",")

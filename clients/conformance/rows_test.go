@@ -30,6 +30,40 @@ func (s *stage) row(key, group, standby, primary string) step {
 	return step{Op: "row", Key: s.key(key), Group: group, URL: url, TTLMs: 60_000}
 }
 
+func (s step) lag(context.Context) (time.Duration, error) {
+	if s.LagMs < 0 {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return time.Duration(s.LagMs) * time.Millisecond, nil
+}
+
+// patient returns a client that waits for a busy machine, so that none of its calls may fall back.
+func (s *stage) patient(addrs []string) (cache []string, requireNoFallback func()) {
+	cache = slices.Concat([]string{"patient"}, addrs)
+	return cache, func() { s.want("0", cache, step{Op: "fallbacks"}) }
+}
+
+// patiently tells a story with patient clients.
+func patiently(tell func(*stage)) func(*stage) {
+	return func(s *stage) {
+		var checkEast, checkWest func()
+		s.east, checkEast = s.patient(s.east)
+		s.west, checkWest = s.patient(s.west)
+		tell(s)
+		checkEast()
+		checkWest()
+	}
+}
+
+func laggingStandby(s *stage) {
+	for lagMs, from := range map[int]string{0: "standby", 29_999: "standby", 30_000: "primary", 70_000: "primary", -1: "primary"} {
+		key := strconv.Itoa(lagMs)
+		read := s.row(key, "", "standby 1", "primary 2")
+		read.LagMs = lagMs
+		s.want(from+" "+from, s.east, read, s.get(key))
+	}
+}
+
 func oldRowIsRefused(s *stage) {
 	s.want("old ok", s.east, s.row("k", "", "old 1", "unasked 1"), step{Op: "del", Key: s.key("k"), Revision: 2})
 	s.want("!STALE", s.west, s.row("k", "", "old 1", "old 1"))

@@ -13,6 +13,8 @@ import (
 // standbyLag is how far the database's standby is behind its primary.
 const standbyLag = 200 * time.Millisecond
 
+func reportLag(context.Context) (time.Duration, error) { return standbyLag, nil }
+
 // flights stands for a table of fares in a database with a primary and a standby.
 // docs/using.md has the same in SQL.
 type flights struct {

@@ -66,7 +66,7 @@ func (l *larkspur) quote(ctx context.Context, id string) ([]byte, error) {
 	}
 	// The token came back with the response, so this misses, refuses the standby's
 	// old fare, and loads the new one from the primary.
-	fare, err := l.storefrontCache.GetOrLoadRow(ctx, "flight:"+id, client.RowOptions{TTL: time.Hour}, l.flights.loader(id))
+	fare, err := l.storefrontCache.GetOrLoadRow(ctx, "flight:"+id, client.RowOptions{TTL: time.Hour, StandbyLag: reportLag}, l.flights.loader(id))
 	if err != nil {
 		return nil, err
 	}

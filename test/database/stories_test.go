@@ -38,16 +38,26 @@ type agency struct {
 func TestNoOldPriceComesFromTheDatabase(t *testing.T) {
 	a := &agency{db: startPostgres(t, fmt.Sprintf(schema, *fares))}
 	a.cluster = devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
-	a.east, a.west = a.cluster.Client("us-east-1"), a.cluster.Client("us-west-1")
+	a.east, a.west = a.patientClient(t, "us-east-1"), a.patientClient(t, "us-west-1")
 	for _, node := range a.cluster.File().Nodes {
-		a.everywhere = append(a.everywhere, a.cluster.Client(node.Name))
+		a.everywhere = append(a.everywhere, a.patientClient(t, node.Name))
 	}
 	t.Run("a fill from a standby", a.fillFromAStandby)
 	t.Run("a purge with a fill in flight", a.purgeWithAFillInFlight)
 	t.Run("a change while warming", a.changeWhileWarming)
 }
 
+// patientClient returns a client that waits for a busy machine instead of falling back.
+func (a *agency) patientClient(t *testing.T, node string) *client.Client {
+	cache, err := client.Dial(t.Context(), client.Options{Addrs: []string{a.cluster.Node(node).Addr}, Timeout: time.Minute, FallbackAfter: time.Minute})
+	testutil.NoError(t, err)
+	t.Cleanup(func() { _ = cache.Close() })
+	return cache
+}
+
 func begin(t *testing.T) context.Context { return client.WithSession(t.Context(), client.NewSession()) }
+
+func standbyLag(context.Context) (time.Duration, error) { return standbyDelay, nil }
 
 func key(id int) string { return fmt.Sprint("fare:", id) }
 
@@ -77,7 +87,7 @@ func (a *agency) expectRaised(session context.Context, t *testing.T, group strin
 		for _, id := range ids {
 			// Each read has a fork, so that it gains nothing from the one before.
 			ctx := client.WithSession(session, origin.Fork())
-			price, err := cache.GetOrLoadRow(ctx, key(id), client.RowOptions{TTL: time.Hour, Group: group}, a.loader(id))
+			price, err := cache.GetOrLoadRow(ctx, key(id), client.RowOptions{TTL: time.Hour, Group: group, StandbyLag: standbyLag}, a.loader(id))
 			if string(price) != fmt.Sprint(id+1100) || err != nil {
 				t.Errorf("fare %d costs %s (%v), but the database has %d", id, price, err, id+1100)
 			}
@@ -90,8 +100,8 @@ func aSecondAfter(changed time.Time) { time.Sleep(time.Until(changed.Add(time.Se
 
 func (a *agency) fillFromAStandby(t *testing.T) {
 	const followed, raced, untouched = 111, 112, 113
-	ctx, options := begin(t), client.RowOptions{TTL: time.Hour}
-	revision := a.raise(t, "id = 112")
+	ctx, options := begin(t), client.RowOptions{TTL: time.Hour, StandbyLag: standbyLag}
+	began, revision := time.Now(), a.raise(t, "id = 112")
 	// This fill comes between the commit and the delete.
 	_, err := a.west.GetOrLoadRow(begin(t), key(raced), options, a.loader(raced))
 	testutil.NoError(t, err)
@@ -106,7 +116,7 @@ func (a *agency) fillFromAStandby(t *testing.T) {
 		loaded = append(loaded, string(price))
 		return price, revision, err
 	})
-	if string(price) != "1211" || err != nil || loaded[0] != "211" && time.Since(changed) < standbyDelay/2 {
+	if string(price) != "1211" || err != nil || loaded[0] != "211" && time.Since(began) < standbyDelay {
 		t.Errorf("got %s (%v) after loading %v; want the standby's 211 refused, and then 1211", price, err, loaded)
 	}
 	a.expectRaised(ctx, t, "", followed, raced)
@@ -116,7 +126,7 @@ func (a *agency) fillFromAStandby(t *testing.T) {
 
 func (a *agency) purgeWithAFillInFlight(t *testing.T) {
 	const inFlight = 7
-	ctx, options := begin(t), client.RowOptions{TTL: time.Hour, Group: "BA"}
+	ctx, options := begin(t), client.RowOptions{TTL: time.Hour, Group: "BA", StandbyLag: standbyLag}
 	for id := 8; id <= 100; id++ {
 		_, err := a.west.GetOrLoadRow(ctx, key(id), options, a.loader(id))
 		testutil.NoError(t, err)

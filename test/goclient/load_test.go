@@ -119,10 +119,10 @@ func TestLoadsOnRealServers(t *testing.T) {
 	t.Run("a session does not go back to a lower revision", func(t *testing.T) {
 		ctx := begin()
 		var asked []client.Source
-		_, err := east.GetOrLoadRow(ctx, "row", client.RowOptions{}, copies(7, 7, &asked))
+		_, err := east.GetOrLoadRow(ctx, "row", client.RowOptions{StandbyLag: noLag}, copies(7, 7, &asked))
 		testutil.NoError(t, err)
 		testutil.NoError(t, east.Del(ctx, "row"))
-		row, err := west.GetOrLoadRow(ctx, "row", client.RowOptions{}, copies(6, 7, &asked))
+		row, err := west.GetOrLoadRow(ctx, "row", client.RowOptions{StandbyLag: noLag}, copies(6, 7, &asked))
 		if string(row) != "7" || err != nil {
 			t.Errorf("got %q, %v from %v", row, err, asked)
 		}
@@ -151,7 +151,7 @@ func TestLoadsOnRealServers(t *testing.T) {
 		testutil.NoError(t, east.Invalidate(ctx, "after"))
 		testutil.NoError(t, testutil.Must(client.SessionFrom(ctx)).Merge(deleter.Export()))
 		for i, want := range []string{"kept", "warm", "9", "9", "warm", "9", "9"} {
-			got, err := west.GetOrLoadRow(ctx, keys[i], client.RowOptions{GroupOf: groupOf}, copies(9, 9, new([]client.Source)))
+			got, err := west.GetOrLoadRow(ctx, keys[i], client.RowOptions{GroupOf: groupOf, StandbyLag: noLag}, copies(9, 9, new([]client.Source)))
 			if string(got) != want || err != nil {
 				t.Errorf("%s is %q, %v; want %q", keys[i], got, err, want)
 			}

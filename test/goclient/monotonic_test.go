@@ -33,7 +33,7 @@ func (r *changing) read(ctx context.Context, cache *client.Client) ([]byte, erro
 		return fmt.Append(nil, row), 1, nil
 	}
 	if r.group != "" || r.stored {
-		return cache.GetOrLoadRow(ctx, r.key, client.RowOptions{Group: r.group}, load)
+		return cache.GetOrLoadRow(ctx, r.key, client.RowOptions{Group: r.group, StandbyLag: noLag}, load)
 	}
 	return cache.GetOrLoad(ctx, r.key, 0, func(ctx context.Context) ([]byte, error) {
 		row, _, err := load(ctx, client.Primary)
@@ -118,3 +118,5 @@ func TestAHintThatRacedALoadIsAMissOnlyForReadThroughs(t *testing.T) {
 		}
 	}
 }
+
+func noLag(context.Context) (time.Duration, error) { return 0, nil }

@@ -2,7 +2,7 @@ import { Fallbacks } from "./bypass.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
-import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
+import { type Cache, Filler, type Group, type LagReport, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
 import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
 import { MESSAGE_HEADER, type MessageId } from "./message.js";
 import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
@@ -38,12 +38,17 @@ export interface IdOptions {
   id?: MessageId;
 }
 
-export interface RowOptions extends WriteOptions {
+export interface StandbyOptions {
+  /** Is called after a miss. If it is absent, fails, or reports 30 s or more, the loader is asked for "primary". */
+  standbyLagMs?: LagReport;
+}
+
+export interface RowOptions extends WriteOptions, StandbyOptions {
   /** Lets `invalidate` drop the row. Every read of the key must then name it. */
   group?: string;
 }
 
-export interface PageOptions extends WriteOptions {
+export interface PageOptions extends WriteOptions, StandbyOptions {
   group?: Group;
 }
 
@@ -204,7 +209,7 @@ export class Client {
       for (const [key, row] of rows) if (row?.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
       return rows;
     };
-    return new Filler(this.#quick, ttlOf(options), checked, "any").get(keys, options.group);
+    return new Filler(this.#quick, ttlOf(options), checked, "any", options.standbyLagMs).get(keys, options.group);
   }
 
   /** Drops every row of a group in one write, which beats loads that are under way. Call it once the database has committed. */

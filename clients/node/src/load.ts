@@ -7,7 +7,7 @@ import type { Argument } from "./server.js";
 import type { Session } from "./session.js";
 import { checkKeys, MAX_KEYS, rowBytes } from "./words.js";
 
-/** Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary. */
+/** Which copies of the database a loader may read: also a standby, or only the primary. */
 export type Source = "any" | "primary";
 
 /** A row's revision in the database. A key's revisions are not negative, and never go down. */
@@ -20,6 +20,9 @@ export interface Loaded {
 
 /** The group of all of a page's keys, or a function that names each key's. */
 export type Group = string | ((key: string) => string | undefined);
+
+/** Reports how many milliseconds the loader's slowest standby is behind the primary. */
+export type LagReport = () => number | Promise<number>;
 
 /** What a load needs of its client. */
 export interface Cache {
@@ -39,6 +42,8 @@ export interface Cache {
 
 /** How long servers remember a revision, and so how far a standby may lag. */
 export const STANDBY_LAG_MS = 60_000;
+/** Half of that, since a report may be some seconds old. */
+const MAX_REPORTED_LAG_MS = 30_000;
 /** How long a caller waits for others' loads, and makes them wait for its own. */
 const LOADER_PATIENCE_MS = 5000;
 /** The longest pause before it asks again. */
@@ -95,6 +100,7 @@ export class Filler {
     private readonly ttlMs: number | undefined,
     private readonly load: (from: Source, keys: string[]) => Promise<Rows>,
     private from: Source,
+    private readonly standbyLagMs?: LagReport,
   ) {}
 
   async get(keys: readonly string[], group?: Group): Promise<(Buffer | null)[]> {
@@ -170,6 +176,8 @@ export class Filler {
         if (slot.value || slot.ticket) return undefined;
         await sleep((pause * (1 + Math.random())) / 2);
       }
+      // The call falls back. A fill out of turn could cancel that of the lease's holder.
+      throw new WaypointError("TRYAGAIN", "another caller has been loading the key for too long");
     } catch (error) {
       if (!hasCode(error, "NOPERM")) throw error;
       refusal = error;
@@ -243,9 +251,19 @@ export class Filler {
     return String(ticket).startsWith("!") || (generation.length > 0 && beganMs(generation) > this.cache.now() - STANDBY_LAG_MS);
   }
 
+  /** Whether the cache still knows of every change that a standby may lack. */
+  async #allowsStandby(): Promise<boolean> {
+    try {
+      const lag = await this.standbyLagMs?.();
+      return typeof lag === "number" && lag >= 0 && lag < MAX_REPORTED_LAG_MS;
+    } catch {
+      return false;
+    }
+  }
+
   /** Gives the missing keys rows that the session may see. */
   async #loadAndFill(leased: Slot): Promise<void> {
-    if (this.#missing.some((slot) => this.#needsPrimary(slot))) this.from = "primary";
+    if (this.#missing.some((slot) => this.#needsPrimary(slot)) || !(await this.#allowsStandby())) this.from = "primary";
     for (let again = false; this.#missing.length > 0; again = true, this.from = "primary") {
       const [present, absent] = await this.#query();
       this.#missing = this.from === "primary" ? [] : absent;

@@ -31,6 +31,8 @@ export interface Options extends Credentials {
   ambient?: boolean;
   /** Bounds a call, retries included. The default is 5,000. */
   timeoutMs?: number;
+  /** How long a read-through call waits for a silent cache before it turns to the database. The default is 300. */
+  fallbackAfterMs?: number;
   /** Told of each call as it ends, in the caller's async context. `spans` makes one for OpenTelemetry. */
   trace?: (call: Call) => void;
 }
@@ -61,6 +63,7 @@ export class Region implements Backend {
   readonly stats: Stats = { retries: 0, failures: {} };
   readonly #servers: Servers;
   readonly #timeoutMs: number;
+  readonly #quickMs: number;
   readonly #clock = new Clock();
   readonly #large = new LargeReads();
   readonly #detours = new Detours();
@@ -71,10 +74,12 @@ export class Region implements Backend {
   #closed = false;
 
   constructor(options: Options) {
-    const { addrs, timeoutMs = 5000, trace } = options;
+    const { addrs, timeoutMs = 5000, fallbackAfterMs = QUICK_MS, trace } = options;
     if (addrs.length === 0) throw new WaypointError("INVALID", "addrs is empty; give at least one server as host:port");
     if (!(timeoutMs > 0)) throw new WaypointError("INVALID", `timeoutMs is ${timeoutMs}; it must be positive`);
+    if (!(fallbackAfterMs > 0)) throw new WaypointError("INVALID", `fallbackAfterMs is ${fallbackAfterMs}; it must be positive`);
     this.#timeoutMs = timeoutMs;
+    this.#quickMs = fallbackAfterMs;
     this.#servers = new Servers(addrs, (addr) => new Server(addr, options, trace !== undefined));
   }
 
@@ -121,7 +126,7 @@ export class Region implements Backend {
   }
 
   deadline(quick = false): number {
-    return performance.now() + Math.min(this.#timeoutMs, quick ? QUICK_MS : Infinity);
+    return performance.now() + Math.min(this.#timeoutMs, quick ? this.#quickMs : Infinity);
   }
 
   async #deliver(request: Request, route: Route): Promise<Answer> {

@@ -12,6 +12,7 @@ interface Step {
   keys: string[];
   value: string;
   ttlMs: number;
+  lagMs: number;
   url: string;
   group: string;
   revision?: number;
@@ -43,8 +44,9 @@ async function rows(url: string, keys: string[]) {
   return new Map(keys.map((key) => [key, { value }]));
 }
 
-async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
+async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined };
+  const standbyLagMs = () => (lagMs < 0 ? Promise.reject(new Error("the standby is down")) : lagMs);
   const id = headers && ["set", "del", "atomic"].includes(op) ? new MessageId(headers, step) : undefined;
   switch (op) {
     case "get":
@@ -58,9 +60,9 @@ async function run(cache: Handle, { op, key, keys, value, ttlMs, url, group, rev
     case "atomic":
       return cache.atomic([...keys.map((key) => ({ key, value, ...options })), { key, value: null }], { id });
     case "row":
-      return show(await cache.getOrLoadRow(key, (from) => row(`${url}/${from}`), { ...options, group }));
+      return show(await cache.getOrLoadRow(key, (from) => row(`${url}/${from}`), { ...options, group, standbyLagMs }));
     case "page":
-      return show(...(await cache.getOrLoadRows(keys, (from, missing) => page(`${url}/${from}`, missing), { ...options, group: (key) => key.split("@")[1] })));
+      return show(...(await cache.getOrLoadRows(keys, (from, missing) => page(`${url}/${from}`, missing), { ...options, standbyLagMs, group: (key) => key.split("@")[1] })));
     case "fallbacks":
       return String(cache.fallbacks);
     case "invalidate":
@@ -110,7 +112,7 @@ const caches = new Map<string, Client>();
 async function runProgram({ cache: addrs, steps }: Program, request: IncomingMessage, response: ServerResponse): Promise<string> {
   const results: string[] = [];
   try {
-    const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : { addrs }));
+    const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : addrs[0] === "patient" ? { addrs: addrs.slice(1), fallbackAfterMs: 5000 } : { addrs }));
     caches.set(addrs.join(), cache);
     const handle = cache.using(sessionOf(request));
     for (const step of steps) {

@@ -120,7 +120,7 @@ inSession("the fake asks the primary when revisions leave a row in doubt", async
   for (const key of ["deleted", "set late"]) await cache.del(key);
   for (const key of ["overtaken", "set late", "hinted"]) await cache.set(key, "set", { revision: 1 });
   for (const [key, want] of Object.entries({ overtaken: "new", deleted: "new", "set late": "new", hinted: "new", "long ago": "old" })) {
-    const row = await cache.getOrLoadRow(key, async (from) => (from === "primary" ? { value: "new", revision: 2 } : { value: "old", revision: 1 }));
+    const row = await cache.getOrLoadRow(key, async (from) => (from === "primary" ? { value: "new", revision: 2 } : { value: "old", revision: 1 }), { standbyLagMs: () => 0 });
     assert.deepEqual([row, await cache.get(key)].map(String), [want, want]);
   }
 });

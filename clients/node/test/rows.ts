@@ -6,7 +6,7 @@ export async function rowStory(writer: Client, reader: Client): Promise<void> {
   const primary = { value: "new", revision: 2n ** 60n + 1n };
   const standby = { value: "old", revision: 2n ** 60n };
   const load = async (from: Source) => (from === "primary" ? primary : standby);
-  const read = async (key: string, group?: string) => String(await reader.getOrLoadRow(key, load, group ? { group } : {}));
+  const read = async (key: string, group?: string) => String(await reader.getOrLoadRow(key, load, { standbyLagMs: () => 0, ...(group && { group }) }));
 
   await writer.del("repriced", { revision: primary.revision });
   await assert.rejects(reader.getOrLoadRow("repriced", async () => standby), { code: "STALE" });

@@ -61,7 +61,19 @@ def rows(step: Step, source: Source, keys: list[str]) -> dict[str, tuple[str, in
     return dict.fromkeys(keys, (requests.get(f"{step['url']}/{source}").text, 0))
 
 
+def lag(step: Step) -> float:
+    if step["lagMs"] < 0:
+        raise ConnectionError("the standby is down")
+    return float(step["lagMs"]) / 1000
+
+
+async def awaited_lag(step: Step) -> float:
+    return lag(step)
+
+
 def options(addrs: tuple[str, ...]) -> dict[str, Any]:
+    if addrs[0] == "patient":
+        return {"addrs": addrs[1:], "fallback_after": 5}
     return {"addrs": addrs[1:], "several_clusters": True} if addrs[0] == "several" else {"addrs": addrs}
 
 
@@ -92,9 +104,17 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
                 [*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)], write_id=write_id(step)
             )
         case "row":
-            return show(client.get_or_load_row(key, lambda source: row(step, source), ttl, group=step["group"]))
+            return show(
+                client.get_or_load_row(
+                    key, lambda source: row(step, source), ttl, group=step["group"], standby_lag=partial(lag, step)
+                )
+            )
         case "page":
-            return show(*client.get_or_load_rows(step["keys"], partial(page, step), ttl, group=group_of))
+            return show(
+                *client.get_or_load_rows(
+                    step["keys"], partial(page, step), ttl, group=group_of, standby_lag=partial(lag, step)
+                )
+            )
         case "fallbacks":
             return str(client.fallbacks)
         case "invalidate":
@@ -165,9 +185,17 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
                 [*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)], write_id=write_id(step)
             )
         case "row":
-            return show(await client.get_or_load_row(key, load_row, ttl, group=step["group"]))
+            return show(
+                await client.get_or_load_row(
+                    key, load_row, ttl, group=step["group"], standby_lag=partial(awaited_lag, step)
+                )
+            )
         case "page":
-            return show(*await client.get_or_load_rows(step["keys"], load_page, ttl, group=group_of))
+            return show(
+                *await client.get_or_load_rows(
+                    step["keys"], load_page, ttl, group=group_of, standby_lag=partial(awaited_lag, step)
+                )
+            )
         case "fallbacks":
             return str(client.fallbacks)
         case "invalidate":

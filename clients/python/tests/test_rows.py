@@ -21,7 +21,7 @@ def test_the_fake_refuses_a_row_below_a_known_revision() -> None:
         cache.delete("k", revision=2)
         with pytest.raises(WaypointError, match="STALE"):
             cache.get_or_load_row("k", lambda _: ("old", 1))
-        assert cache.get_or_load_row("k", load) == cache.get("k") == b"new"
+        assert cache.get_or_load_row("k", load, standby_lag=lambda: 0) == cache.get("k") == b"new"
 
 
 def test_the_fakes_missing_row_cancels_a_slower_load_and_no_write_or_later_load() -> None:
@@ -54,7 +54,7 @@ def test_a_fallback_is_counted_and_logged_once(caplog: pytest.LogCaptureFixture)
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
         with Client([f"127.0.0.1:{closed.getsockname()[1]}"]) as cache, Session():
-            assert [cache.get_or_load_row(key, load) for key in "abc"] == [b"new"] * 3
+            assert [cache.get_or_load_row(key, load, standby_lag=lambda: 0) for key in "abc"] == [b"new"] * 3
             assert cache.fallbacks == 3
     assert [record.name for record in caplog.records if "UNAVAILABLE" in record.getMessage()] == ["waypoint"]
 
@@ -95,5 +95,13 @@ def test_the_fake_asks_the_primary_when_revisions_leave_a_row_in_doubt(fake: Fak
         for key in ("overtaken", "set late"):
             cache.set(key, "set", revision=1)
         for key in ("overtaken", "deleted", "set late"):
-            assert cache.get_or_load_row(key, load) == cache.get(key) == b"new"
-        assert [cache.get_or_load_row(key, load) for key in ("trusted", "long ago")] == [b"set", b"old"]
+            assert cache.get_or_load_row(key, load, standby_lag=lambda: 0) == cache.get(key) == b"new"
+        assert [cache.get_or_load_row(key, load, standby_lag=lambda: 0) for key in ("trusted", "long ago")] == [
+            b"set",
+            b"old",
+        ]
+
+
+def test_a_standby_whose_lag_is_not_reported_is_not_used() -> None:
+    with Session():
+        assert Fake().client.get_or_load_row("k", load) == b"new"

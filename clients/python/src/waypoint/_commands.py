@@ -11,7 +11,7 @@ from ._bypass import Fallbacks
 from ._group import group_key
 from ._io import Word
 from ._lease import Renewer
-from ._load import Command, Filler, Group, Loader, Source
+from ._load import Command, Filler, Group, LagReport, Loader, Source
 from ._merge import FEW_TOKENS, Merger, Patience
 from ._message import MessageId
 from ._region import Backend, Write
@@ -114,7 +114,7 @@ class Commands:
         return await Filler(self, renewer, ttl_millis(ttl), unrevised, "primary").get_one(key, prefix)
 
     async def get_or_load_rows(
-        self, keys: Sequence[str], load: Loader, ttl: TTL, group: Group, renewer: Renewer
+        self, keys: Sequence[str], load: Loader, ttl: TTL, group: Group, renewer: Renewer, standby_lag: LagReport | None
     ) -> list[bytes | None]:
         async def revised(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int | None]]:
             rows = await load(source, missing)
@@ -124,7 +124,7 @@ class Commands:
 
         if isinstance(keys, str):
             raise WaypointError("INVALID", "get_or_load_rows takes a list of keys")
-        return await Filler(self, renewer, ttl_millis(ttl), revised, "any").get(keys, group)
+        return await Filler(self, renewer, ttl_millis(ttl), revised, "any", standby_lag).get(keys, group)
 
     async def warm(self, keys: Keys, load: WarmLoader, ttl: TTL, group: Group, progress: Progress | None) -> Warmed:
         session = Session.current()

@@ -19,16 +19,19 @@ from .errors import WaypointError
 from .session import Session
 
 Source = Literal["any", "primary"]
-"""Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary."""
+"""Which copies of the database a loader may read: also a standby, or only the primary."""
 
 Group = str | Callable[[str], str | None] | None
 """The group of all of a page's keys, or a function that names each key's."""
 
 Loader = Callable[[Source, list[str]], Awaitable[Mapping[str, tuple[Value, int | None]]]]
+LagReport = Callable[[], Awaitable[float]]
+"""Reports how many seconds the loader's slowest standby is behind the primary."""
 Command = tuple[Sequence[Word], Sequence[Word]]
 """The words before a token, and those after it."""
 
 STANDBY_LAG = 60.0  # how long servers remember a revision, and so how far a standby may lag
+_MAX_REPORTED_LAG = 30.0  # half of that, since a report may be some seconds old
 _MIN_POLL, _MAX_POLL = 0.002, 0.032
 
 
@@ -70,7 +73,16 @@ class _Slot:
 
 
 class Filler:
-    def __init__(self, cache: Cache, renewer: Renewer, millis: int | None, load: Loader, source: Source) -> None:
+    def __init__(
+        self,
+        cache: Cache,
+        renewer: Renewer,
+        millis: int | None,
+        load: Loader,
+        source: Source,
+        standby_lag: LagReport | None = None,
+    ) -> None:
+        self._standby_lag = standby_lag
         self._cache, self._renewer, self._millis, self._load, self._source = cache, renewer, millis, load, source
         self._missing: list[_Slot] = []
         self._id = ""  # names the call as the holder of a lease
@@ -145,21 +157,27 @@ class Filler:
         return None
 
     async def _await_lease(self, slot: _Slot, give_up_at: float) -> WaypointError | None:
-        self._id, pause, refusal = secrets.token_hex(8), _MIN_POLL, None
+        self._id, pause = secrets.token_hex(8), _MIN_POLL
         while time.monotonic() < give_up_at:
             try:
                 slot.take(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id)))
             except WaypointError as error:
                 if error.code != "NOPERM":
                     raise
-                refusal = error
-                break
+                slot.take(*await self._cache.call_quickly(*slot.look_up()))
+                return error
             if slot.value is not None or slot.ticket:
                 return None
             await self._cache.backend.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _MAX_POLL)
-        slot.take(*await self._cache.call_quickly(*slot.look_up()))
-        return refusal
+        # The call falls back. A fill out of turn could cancel that of the lease's holder.
+        raise WaypointError("TRYAGAIN", "another caller has been loading the key for too long")
+
+    async def _allows_standby(self) -> bool:
+        """Whether the cache still knows of every change that a standby may lack."""
+        with suppress(Exception):
+            return self._standby_lag is not None and 0 <= await self._standby_lag() < _MAX_REPORTED_LAG
+        return False
 
     async def _choose_source(self) -> None:
         """A standby may be behind what the session has been given, or lack the change that ended a generation."""
@@ -231,6 +249,8 @@ class Filler:
 
     async def _load_and_fill(self, leased: _Slot) -> None:
         """Gives the missing keys rows that the session may see."""
+        if self._source == "any" and not await self._allows_standby():
+            self._source = "primary"
         again = False
         while self._missing:
             present, absent = await self._query()

@@ -76,11 +76,15 @@ class Region:
         tells_waits: bool,
         several_clusters: bool,
         mark: OwnMark,
+        fallback_after: float,
     ) -> None:
         if isinstance(addrs, str) or not addrs:
             raise WaypointError("INVALID", 'give a list of at least one server, such as ["10.0.0.7:7001"]')
         if not 0 < timeout < math.inf:
             raise WaypointError("INVALID", f"the timeout is {timeout}; it must be a positive number of seconds")
+        if not fallback_after > 0:
+            raise WaypointError("INVALID", f"fallback_after is {fallback_after}; it must be positive")
+        self._fallback_after = fallback_after
         self._timeout, self._io, self.several_clusters = timeout, io, several_clusters
         self._servers = Servers(addrs, partial(Server, credentials=credentials, io=io, tells_waits=tells_waits))
         self._map_due = -math.inf
@@ -94,7 +98,7 @@ class Region:
         self._servers.close()
 
     def deadline(self, quick: bool) -> float:
-        return time.monotonic() + min(self._timeout, _QUICK if quick else math.inf)
+        return time.monotonic() + min(self._timeout, self._fallback_after if quick else math.inf)
 
     async def run(
         self,

@@ -36,6 +36,7 @@ class _Base:
         password: str | None = None,
         tls: ssl.SSLContext | None = None,
         timeout: float = 5.0,
+        fallback_after: float = 0.3,
         trace: Callable[[Call], None] | None = None,
         several_clusters: bool = False,
     ) -> None:
@@ -45,6 +46,7 @@ class _Base:
             addrs: Servers as host:port, the nearest first. More of its region are learned from the cluster. Those of
                 other regions take only the calls that its region cannot serve.
             timeout: Bounds a call, retries included, in seconds.
+            fallback_after: How long a read-through call waits for a silent cache before it turns to the database.
             trace: Told of each call as it ends. `waypoint.otel.spans` makes one for OpenTelemetry.
             several_clusters: Lets sessions bring the past of other clusters, up to four in all. Set it in every client
                 that such a session reaches. Without it, another cluster's token fails with BADTOKEN, since a service
@@ -53,7 +55,10 @@ class _Base:
         credentials, mark = Credentials(username, password, tls), OwnMark()
 
         def commands(io: IO) -> Commands:
-            return Commands(Region(addrs, credentials, timeout, io, trace is not None, several_clusters, mark), trace)
+            return Commands(
+                Region(addrs, credentials, timeout, io, trace is not None, several_clusters, mark, fallback_after),
+                trace,
+            )
 
         own = commands(io := type(self)._io())
         if isinstance(io, AsyncIO):
@@ -155,15 +160,29 @@ class Client(_Base):
         return finish(self._commands.get_or_load(key, loaded, ttl, in_thread))
 
     def get_or_load_row(
-        self, key: str, load: Callable[[Source], tuple[Value, int]], ttl: TTL = None, *, group: str | None = None
+        self,
+        key: str,
+        load: Callable[[Source], tuple[Value, int]],
+        ttl: TTL = None,
+        *,
+        group: str | None = None,
+        standby_lag: Callable[[], float] | None = None,
     ) -> bytes:
         """`get_or_load` for a row and its revision, which may come from a standby.
 
         It neither returns nor caches a row below a revision that the session knows of. It calls `load` again with
         "primary" instead, and fails with STALE if even that row is lower. A group lets `invalidate` drop the row, and
         every read of the key must then name it.
+
+        `standby_lag` is called after a miss, and reports how many seconds the slowest standby is behind. If it is
+        absent, fails, or reports 30 or more, `load` is asked for "primary".
         """
-        return self.get_or_load_rows([key], lambda source, _: {key: load(source)}, ttl, group=group)[0] or b""
+        return (
+            self.get_or_load_rows(
+                [key], lambda source, _: {key: load(source)}, ttl, group=group, standby_lag=standby_lag
+            )[0]
+            or b""
+        )
 
     def get_or_load_rows(
         self,
@@ -172,6 +191,7 @@ class Client(_Base):
         ttl: TTL = None,
         *,
         group: Group = None,
+        standby_lag: Callable[[], float] | None = None,
     ) -> list[bytes | None]:
         """`get_or_load_row` for a page of keys, with one round trip, and one call of `load` for all the misses.
 
@@ -182,7 +202,10 @@ class Client(_Base):
         async def loaded(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int]]:
             return load(source, missing)
 
-        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread))
+        async def lag() -> float:
+            return standby_lag() if standby_lag else float("inf")
+
+        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread, lag))
 
     def warm(
         self,
@@ -256,11 +279,12 @@ class AsyncClient(_Base):
         ttl: TTL = None,
         *,
         group: str | None = None,
+        standby_lag: Callable[[], Awaitable[float]] | None = None,
     ) -> bytes:
         async def loaded(source: Source, _: list[str]) -> dict[str, tuple[Value, int]]:
             return {key: await load(source)}
 
-        return (await self.get_or_load_rows([key], loaded, ttl, group=group))[0] or b""
+        return (await self.get_or_load_rows([key], loaded, ttl, group=group, standby_lag=standby_lag))[0] or b""
 
     async def get_or_load_rows(
         self,
@@ -269,8 +293,9 @@ class AsyncClient(_Base):
         ttl: TTL = None,
         *,
         group: Group = None,
+        standby_lag: Callable[[], Awaitable[float]] | None = None,
     ) -> list[bytes | None]:
-        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task)
+        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task, standby_lag)
 
     async def warm(
         self,
