@@ -40,8 +40,6 @@ func pageOfRows(s *stage) {
 		return pass()
 	}))
 	defer requireNoFallback()
-	s.east, _ = s.patient(s.east)
-	s.west, _ = s.patient(s.west)
 	queries := make(chan string, 16)
 	database := func(from string, keys []string) (rows []string) {
 		queries <- from + ":" + strings.Join(slices.Sorted(slices.Values(keys)), ",")

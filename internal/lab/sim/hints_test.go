@@ -10,9 +10,9 @@ import (
 )
 
 // expectThrough makes both kinds of read-through. An empty value stands for a miss that asks for the primary.
-func (w *world) expectThrough(m *machine, key string, after token.Token, want string) {
+func (w *world) expectThrough(m *machine, after token.Token, want string) {
 	for _, load := range []*wire.LoadOptions{nil, {}} {
-		read := w.must(m, key, node.Op{Kind: node.Get, ReadsThrough: true, Load: load, Token: after})
+		read := w.must(m, "price", node.Op{Kind: node.Get, ReadsThrough: true, Load: load, Token: after})
 		if got := read.Results[0].Value; string(got) != want {
 			w.failf("a read-through gave %q, want %q", got, want)
 		}
@@ -62,12 +62,12 @@ func TestARacingLoadReplacesAHintAndNoValue(t *testing.T) {
 					loaded := w.loadRow(far, "price", "399")
 					mend()
 					w.runFor(8 * second)
-					w.expectThrough(near, "price", wrote.Token, story.shown)
-					w.expectThrough(far, "price", loaded.Token, story.shown)
+					w.expectThrough(near, wrote.Token, story.shown)
+					w.expectThrough(far, loaded.Token, story.shown)
 					if story.shown == "" {
 						again := w.loadRow(far, "price", "399")
 						w.runFor(second)
-						w.expectThrough(near, "price", again.Token, "399")
+						w.expectThrough(near, again.Token, "399")
 					}
 				})
 			})
@@ -84,7 +84,7 @@ func TestASessionThatFellBackStillReadsAValue(t *testing.T) {
 		if err != nil {
 			w.failf("%v", err)
 		}
-		w.expectThrough(m, "price", marked, "399")
+		w.expectThrough(m, marked, "399")
 	})
 }
 

@@ -23,7 +23,7 @@ func TestAWriteThatAFillHasSteppedOverEndsThatFill(t *testing.T) {
 		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true}).Results[0]; got.Found && string(got.Value) != "455" {
 			w.failf("the key has %q", got.Value)
 		}
-		w.expectThrough(m, "price", w.loadRow(m, "price", "455").Token, "455")
+		w.expectThrough(m, w.loadRow(m, "price", "455").Token, "455")
 	})
 }
 
