@@ -34,6 +34,8 @@ Each entry records one decision, with the problem, the options with their number
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
 | [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current, but [digests are longer](rows-with-one-digest.md) |
+| [values-and-hints](values-and-hints.md) | a `Set` that a racing load replaced | current |
+| [fills-that-never-ended](fills-that-never-ended.md) | slow loads that cancelled each other | current |
 | [disputed-writes](disputed-writes.md) | a write that races a load | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
 | [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | replaced in part by [tickets-before-rows](tickets-before-rows.md) |

@@ -60,4 +60,4 @@ Links between nodes still outlive their authority. Closing them would break ever
 | commands of the connection, `WP.MERGE`, `INFO`, `CLUSTER`, `COMMAND`, `CONFIG GET` | nothing |
 | any other, such as `CLIENT LIST` | to be `default` |
 
-A [group](../docs/using.md#in-front-of-a-database) counts as a key with the group's name. So `--read-write fare:` lets a user fill and invalidate the group `fare:BA`, and reading a row takes a grant for its group too.
+A [group](../docs/database.md) counts as a key with the group's name. So `--read-write fare:` lets a user fill and invalidate the group `fare:BA`, and reading a row takes a grant for its group too.
