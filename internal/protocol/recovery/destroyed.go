@@ -97,3 +97,10 @@ func (d *destroyed) MayPrecede(write *wire.Request) bool {
 	}
 	return false
 }
+
+// AnnounceDestroyed tells every node to take no write that depends on those times of region r.
+func (l *Ledger) AnnounceDestroyed(r stamp.Region, times stamp.Interval) {
+	var m wire.Destroyed
+	m.Times[r] = stamp.Intervals{times}
+	l.HearDestroyed(&m)
+}

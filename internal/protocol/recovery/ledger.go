@@ -21,6 +21,8 @@ type Ledger struct {
 	ReplayedSlack stamp.Time
 	// ReplayedCeiling is the highest in the journal. Replicas that wait for it resume together.
 	ReplayedCeiling stamp.Time
+	// stalledAbroad is the furthest at which the cut of another region has stood still.
+	stalledAbroad stamp.Vector
 
 	view *nodeview.View
 	out  *disk.Output

@@ -23,7 +23,7 @@ func TestOnlyAMarkThatCanBeShownDropsAFill(t *testing.T) {
 	} {
 		s, _ := activeReplica()
 		s.env.Tuning.Grace, s.closed = grace, start
-		s.noteLoss(s.home, wire.Loss{At: lostAt, Hides: lostAt})
+		s.gate.NoteLoss(s.home, wire.Loss{At: lostAt, Hides: lostAt})
 		key := []byte("fare")
 		for _, at := range story.marks {
 			e := &mvcc.Entry{From: at, Safe: at, Coordinator: 1, Record: mvcc.Mark{Version: stamp.Version{Time: at}}.Record()}

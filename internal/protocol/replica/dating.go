@@ -22,7 +22,7 @@ type dating struct {
 // tickDating notices when the clock leaps to that of another region. A smaller error
 // does no harm, since a group that is cut off waits farPatience before it is refounded.
 func (s *Replica) tickDating() {
-	d, hides := &s.dating, s.local().loss.Hides
+	d, hides := &s.dating, s.gate.Loss(s.home).Hides
 	if hides == 0 || s.env.Now == 0 {
 		return
 	}
@@ -43,7 +43,7 @@ func (s *Replica) tickDating() {
 // checkDate takes the word of a replica that still follows an earlier epoch. That is
 // what tells, if the clock was put right while the whole group was down.
 func (s *Replica) checkDate(epoch uint64, watermark stamp.Time) {
-	if o := s.local(); epoch != 0 && epoch != o.epoch && o.loss.Hides != 0 && watermark > datedAt(&o.loss) && epoch < uint64(o.loss.At) {
+	if o := s.local(); epoch != 0 && epoch != o.epoch && s.gate.Loss(s.home).Hides != 0 && watermark > datedAt(s.gate.Loss(s.home)) && epoch < uint64(s.gate.Loss(s.home).At) {
 		s.misdated()
 	}
 }
@@ -73,7 +73,7 @@ func (s *Replica) redate(loss wire.Loss) wire.Loss {
 		}
 	}
 	if s.dating.wrong || s.dating.unchecked && loss.Hides != 0 && !s.heardEveryFarReplica() {
-		loss.Hides, loss.Recovered, loss.Until = loss.At, min(loss.Recovered, s.local().loss.Recovered), 0
+		loss.Hides, loss.Recovered, loss.Until = loss.At, min(loss.Recovered, s.gate.Loss(s.home).Recovered), 0
 		loss.Spares = 0
 	}
 	return loss

@@ -25,7 +25,7 @@ func TestASecondRefoundingHidesMoreOnlyIfTheFirstMayBeMisdated(t *testing.T) {
 		far := topology.MakeID(1, 1)
 		s.env.Map.Regions[1] = &topology.Region{Groups: []topology.Group{{{Holder: topology.Claim{Node: far}}}}}
 		s.local().epoch = uint64(first)
-		s.noteLoss(s.home, wire.Loss{At: first, Hides: first})
+		s.gate.NoteLoss(s.home, wire.Loss{At: first, Hides: first})
 		s.tickDating()
 		s.deactivate()
 		if s.env.Now += story.leap; story.answered {

@@ -27,6 +27,6 @@ func (s *Replica) servedByRelease(a, b *answer) bool {
 // onlyKilled reports whether an operator has said that such a group lost nothing, and no disk says
 // otherwise. One that may have lost power counts as a copy.
 func (s *Replica) onlyKilled(a, b *answer) bool {
-	copied := s.doubts.Copied || a.Doubts.Copied || b.Doubts.Copied
+	copied := s.gate.Doubts.Copied || a.Doubts.Copied || b.Doubts.Copied
 	return s.env.OnlyKilled && !copied && s.servedByRelease(a, b)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -144,7 +145,7 @@ func TestAReaderIsLiftedOnlyToATimeThatWasServed(t *testing.T) {
 	for dep, want := range map[stamp.Time]stamp.Time{start - outage: start - outage, start - outage/2: start + 1} {
 		s, _ := activeReplica()
 		s.watermark[s.home] = start + 1
-		s.refuseTimes(s.home, stamp.Intervals{{From: start - outage, To: start}})
+		s.gate.RefuseTimes(s.home, stamp.Intervals{{From: start - outage, To: start}})
 		e := remoteEntry(start, 0, 0)
 		e.Deps[s.home] = dep
 		var reply wire.Reply
@@ -158,8 +159,8 @@ func TestAWatermarkJustAfterTheDisksCountsThoughTheClockBeganEarlier(t *testing.
 	for lead, refused := range map[stamp.Time]bool{step / 2: false, 2 * step: true} {
 		s, _ := activeReplica()
 		s.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: start, To: start + stamp.Second}}, Restarted: start - 5*ms})
-		s.vouch(start + lead)
-		if s.tickDoubts(); s.refused[s.home].Has(start+lead) != refused {
+		s.gate.Vouch(start + lead)
+		if s.tickDoubts(); s.gate.Refused(s.home).Has(start+lead) != refused {
 			t.Errorf("%v after the disks, refused is %t", lead.Duration(), !refused)
 		}
 	}
@@ -195,7 +196,7 @@ func TestAnOlderSessionGetsLostFromTheFirstStepOfACopyAfterALoss(t *testing.T) {
 		Step: s.request.Step, Life: 1, Cursor: 1, Records: []wire.KeyRecord{freed},
 		Marks: wire.Marks{1: {Epoch: uint64(start), Loss: wire.Loss{At: start, Hides: start}}},
 	})
-	if !s.lost(&wire.Request{Cut: stamp.Vector{start - 1}}) {
+	if s.gate.Check(&wire.Request{Cut: stamp.Vector{start - 1}}) != recovery.Lost {
 		t.Error("it is served, though its value may have been freed")
 	}
 }

@@ -13,7 +13,7 @@ func TestAViewHoldsOnlyAsFarAsWasRecovered(t *testing.T) {
 	loss := wire.Loss{At: start - 100*ms, Recovered: start - 500*ms}
 	s, _ := activeReplica()
 	s.watermark = stamp.Vector{start, start}
-	s.noteLoss(1, loss)
+	s.gate.NoteLoss(1, loss)
 	for era, want := range map[stamp.Time]stamp.Time{0: loss.Recovered, loss.At: loss.Recovered} {
 		req := &wire.Request{Verb: wire.Snapshot, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{start, loss.Recovered - ms}, Now: start, Era: era}
 		if reply := s.look(req); reply.Outcome != wire.OK || reply.Until[1] != want {

@@ -85,7 +85,7 @@ func TestAPollFromBeforeTheSealGivesUpNothing(t *testing.T) {
 	s.onHolding(topology.MakeID(0, 2), &whole)
 	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
 	s.onHolding(topology.MakeID(0, 3), &answer)
-	if s.lastLoss() != 0 {
+	if s.gate.LastLoss() != 0 {
 		t.Error("it recorded a loss")
 	}
 }

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"cmp"
-
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -60,14 +59,11 @@ func (x *search) firstRepeat(e *mvcc.Entry) bool {
 	return true
 }
 
-// earliest is min, where zero means none.
-func earliest[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
 // allStrays is strays, if the copy under way should go no further.
 func (s *Replica) allStrays() wire.Epochs {
 	strays := s.strays
 	for r, epoch := range s.arriving {
-		strays[r] = earliest(strays[r], epoch)
+		strays[r] = recovery.Earliest(strays[r], epoch)
 	}
 	return strays
 }
@@ -95,9 +91,9 @@ func (s *Replica) copyEnded(from *wire.Marks) {
 // notes whether it has writes that the new one did not begin with.
 func (s *Replica) leaveEpoch(r stamp.Region, loss *wire.Loss) {
 	o := &s.origins[r]
-	blank := o.held() == wire.Positions{} && o.loss.At == 0
+	blank := o.held() == wire.Positions{} && s.gate.Loss(r).At == 0
 	if recovered := loss.Epoch == o.epoch && loss.Held.Covers(o.held()); !recovered && !blank {
-		s.strays[r] = earliest(s.strays[r], o.epoch)
+		s.strays[r] = recovery.Earliest(s.strays[r], o.epoch)
 	}
 	s.search = search{}
 }
@@ -105,15 +101,15 @@ func (s *Replica) leaveEpoch(r stamp.Region, loss *wire.Loss) {
 // lostSince returns a time from which a version may be one of the strays of an epoch
 // that is over, or zero if there are none such.
 func (s *Replica) lostSince(strays wire.Epochs) (since stamp.Time) {
-	for r := range topology.RegionsIn(s.lossy) {
+	for r := range topology.RegionsIn(s.gate.Lossy()) {
 		if o := &s.origins[r]; strays[r] != 0 && strays[r] < o.epoch {
-			since = earliest(since, max(o.loss.Recovered-s.env.Tuning.Grace, 1))
+			since = recovery.Earliest(since, max(s.gate.Loss(r).Recovered-s.env.Tuning.Grace, 1))
 		}
 	}
 	return since
 }
 
-func (s *Replica) owesSalvage() bool { return s.lossy != 0 && s.lostSince(s.allStrays()) != 0 }
+func (s *Replica) owesSalvage() bool { return s.gate.Lossy() != 0 && s.lostSince(s.allStrays()) != 0 }
 
 // mayBeLost reports whether a record may have been written since then. A fill's
 // version does not tell.
@@ -127,7 +123,7 @@ func (s *Replica) salvageStep(source, step *wire.State) {
 	theirs := source.Strays
 	for r := range theirs {
 		if epoch := source.Marks[r].Epoch; epoch < s.origins[r].epoch {
-			theirs[r] = earliest(theirs[r], epoch)
+			theirs[r] = recovery.Earliest(theirs[r], epoch)
 		}
 	}
 	since := s.lostSince(theirs)
@@ -143,7 +139,7 @@ func (s *Replica) salvageStep(source, step *wire.State) {
 	}
 	before := s.strays
 	for r, epoch := range theirs {
-		s.strays[r] = earliest(s.strays[r], epoch)
+		s.strays[r] = recovery.Earliest(s.strays[r], epoch)
 	}
 	if s.strays != before {
 		s.saveMeta()
@@ -169,7 +165,7 @@ func (s *Replica) news(step *wire.State) *wire.State {
 // commitLost commits again all of part that may have been written since then.
 func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
 	for _, e := range part.Entries {
-		if mayBeLost(&e.Record, since) && !s.inLiveLog(e) && s.search.firstRepeat(e) {
+		if mayBeLost(&e.Record, since) && !s.gate.InLiveLog(e) && s.search.firstRepeat(e) {
 			s.commitAgain(e)
 		}
 	}
@@ -179,12 +175,6 @@ func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
 		}
 	}
 	s.search.through = s.own().last
-}
-
-// inLiveLog reports whether e was logged after its region's last loss, and so reaches
-// every replica anyway. Those that salvage would otherwise repeat each other's repeats.
-func (s *Replica) inLiveLog(e *mvcc.Entry) bool {
-	return e.Coordinator != 0 && e.From > s.origins[e.Origin].loss.At
 }
 
 func (s *Replica) commitAgain(e *mvcc.Entry) {
@@ -204,7 +194,7 @@ func (s *Replica) salvageMustWait() bool {
 
 // tickSalvage takes a step of the search, if one is owed.
 func (s *Replica) tickSalvage() {
-	if s.lossy == 0 {
+	if s.gate.Lossy() == 0 {
 		return
 	}
 	strays, search := s.allStrays(), &s.search

@@ -113,7 +113,8 @@ func TestSalvageDoesNotMultiplyItsOwnRepeats(t *testing.T) {
 	held := []*mvcc.Entry{lost, retried}
 	for loss := range 5 {
 		s.env.Now += ms
-		s.origins[0].loss.At, s.origins[1].loss.At = s.env.Now, s.env.Now
+		s.gate.NoteLoss(0, wire.Loss{At: s.env.Now})
+		s.gate.NoteLoss(1, wire.Loss{At: s.env.Now})
 		s.beginSearch()
 		before := s.own().last
 		s.commitLost(&wire.State{Entries: held}, 1)

@@ -44,26 +44,6 @@ func (s *Replica) founding() bool {
 	return s.env.Map.Regions[s.home].Founding || s.env.Scopes.Founds(s.regions)
 }
 
-// doubtsView reports whether a snapshot's other parts may show a history of region r that
-// this shard lacks. They can if they are read in another region, which holds no replica of it.
-func (s *Replica) doubtsView(req *wire.Request, r stamp.Region) bool {
-	return s.regions != topology.Everywhere && req.Verb == wire.Snapshot && s.refused[r].Has(req.Cut[r])
-}
-
-// stopBeforeDoubts keeps a client from joining a part to any such.
-func (s *Replica) stopBeforeDoubts(view, until *stamp.Vector) {
-	if s.regions == topology.Everywhere {
-		return
-	}
-	for r := range topology.RegionsIn(s.refusing &^ s.env.Retired) {
-		for _, in := range s.refused[r] {
-			if in.To > view[r] {
-				until[r] = min(until[r], in.From)
-			}
-		}
-	}
-}
-
 // keyless reports whether the shard has yet to be given a key, and so has nothing to lose.
 func (s *Replica) keyless() bool { return s.env.Scopes.Founds(s.regions) && s.storesNothing() }
 

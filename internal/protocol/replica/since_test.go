@@ -40,7 +40,7 @@ func TestOldValuesAreLeftOutOnlyWhileEveryReplicaMustHaveThem(t *testing.T) {
 	}{
 		"nothing":      {func(*Replica) {}, false},
 		"a retirement": {func(s *Replica) { s.env.Retired = 1 << 2 }, true},
-		"a loss":       {func(s *Replica) { s.noteLoss(1, wire.Loss{At: start}) }, true},
+		"a loss":       {func(s *Replica) { s.gate.NoteLoss(1, wire.Loss{At: start}) }, true},
 	} {
 		s, _ := activeReplica()
 		s.store.Put([]byte("fare"), mvcc.Record{Version: stamp.Version{Time: start / 2}, Value: []byte("455")})

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -73,7 +74,7 @@ func (s *Replica) mayFence(a, b *answer) bool {
 	if s.predecessor.Node == 0 {
 		return true
 	}
-	s.givenUpAt = earliest(s.givenUpAt, s.env.Mono)
+	s.givenUpAt = recovery.Earliest(s.givenUpAt, s.env.Mono)
 	return min(a.askedAt, b.askedAt) >= s.givenUpAt
 }
 
@@ -131,7 +132,7 @@ func (s *Replica) onBequest(from topology.NodeID, m *wire.Bequest) {
 		}
 	}
 	s.journalEntries(s.id.Replica, own.after(own.firm))
-	s.endAudit()
+	s.gate.EndAudit()
 	s.inheritDoubts()
 	s.lastFrom = max(s.lastFrom, m.Closed)
 	s.raiseClosed(max(m.Closed, s.watermark[s.home]))

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -49,11 +50,11 @@ func (s *Replica) tellOfScopes() {
 	s.toldThrough = 0
 	for _, twin := range s.env.tidings.twins[s.shard] {
 		watermark, o := twin.watermark[s.home], twin.local()
-		doubtful := twin.doubts.auditing() || twin.doubts.Unasked || twin.withholdsWatermark(0)
+		doubtful := twin.gate.Doubts.Auditing() || twin.gate.Doubts.Unasked || twin.gate.WithholdsWatermark(0)
 		if !twin.current || doubtful || twin.regions == 1<<s.home || watermark < s.watermark[s.home]-twinLag {
 			continue
 		}
-		s.toldThrough = earliest(s.toldThrough, watermark)
+		s.toldThrough = recovery.Earliest(s.toldThrough, watermark)
 		twin.coverGiven(watermark)
 		m := &wire.Tidings{Set: twin.regions, Origin: s.home, Epoch: o.epoch, Held: o.held(), Branches: o.branches(), Watermark: watermark}
 		for i := range s.subs {

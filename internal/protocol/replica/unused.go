@@ -29,7 +29,7 @@ func (s *Replica) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, r
 }
 
 // forgetful reports whether some key may have had writes of which the replica has no record.
-func (s *Replica) forgetful() bool { return s.store.Forgot || s.lastLoss() != 0 }
+func (s *Replica) forgetful() bool { return s.store.Forgot || s.gate.LastLoss() != 0 }
 
 // noteForgotten records that the replica lacks history which it did not purge itself. A purge
 // needs no such record, since the journal keeps the tombstone until the next checkpoint's Meta.

@@ -23,7 +23,7 @@ func TestNoKeyIsUnusedAfterItsEvictionOrALoss(t *testing.T) {
 	if miss := missOf("other"); miss == nil || miss.Forgetful {
 		t.Errorf("an unused key gets the miss %+v", miss)
 	}
-	if s.noteLoss(1, loss); !missOf("other").Forgetful {
+	if s.gate.NoteLoss(1, loss); !missOf("other").Forgetful {
 		t.Error("a key counts as unused after a loss")
 	}
 }

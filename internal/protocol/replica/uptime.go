@@ -23,7 +23,7 @@ func (s *Replica) noteUptime() {
 // extendUptime adds the time between two at which the replica was serving. A leap over an
 // outage, however short, vouches only for its end.
 func (s *Replica) extendUptime(last, t stamp.Time) {
-	if t-last > silence || s.doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
+	if t-last > silence || s.gate.Doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
 		last = max(last, t-recovery.UptimeStep)
 	}
 	s.env.Uptime.Extend(stamp.Interval{From: last, To: t})
@@ -47,7 +47,7 @@ func (s *Replica) stampedAgain(safe stamp.Time) bool {
 	if safe == s.stagedUntil+1 {
 		return true
 	}
-	all := s.doubts.Outages
+	all := s.gate.Doubts.Outages
 	return len(all) > 0 && safe <= all[len(all)-1].To &&
 		slices.ContainsFunc(all, func(in stamp.Interval) bool { return in.From <= safe && safe <= in.To })
 }
@@ -112,7 +112,7 @@ func (s *Replica) diskEnd() stamp.Time { return cmp.Or(s.history.end.Reached, s.
 // until other replicas of the node go on, and a further restart must not take theirs for it.
 func (s *Replica) noteEnd() {
 	if h := &s.history; h.end == (wire.End{}) && s.local().epoch != 0 && s.reached() != 0 {
-		h.end, h.unsaved = wire.End{Reached: s.reached(), Attended: h.attended, Coordinated: s.coordinated, Whole: s.id.Complete}, true
+		h.end, s.gate.Unsaved = wire.End{Reached: s.reached(), Attended: h.attended, Coordinated: s.coordinated, Whole: s.id.Complete}, true
 		s.renewMeta()
 	}
 }
@@ -139,7 +139,7 @@ func (s *Replica) replayUptime() {
 // Watermarks stop just short of such stamps, and tokens get those times.
 func (s *Replica) noteStampedAlone(entries []*mvcc.Entry) {
 	first := entries[0].From
-	for _, out := range s.doubts.Outages {
+	for _, out := range s.gate.Doubts.Outages {
 		if first > out.To {
 			continue
 		}

@@ -20,7 +20,7 @@ func TestReplayedUptimeReachesFromTheWatermarkToTheLastStamp(t *testing.T) {
 	const between = start + 50*ms
 	for want, outages := range map[bool]stamp.Intervals{true: nil, false: {{From: between - ms, To: between}}} {
 		s, _ := activeReplica()
-		s.watermark[s.home], s.history.newest, s.doubts.Outages = start, start+200*ms, outages
+		s.watermark[s.home], s.history.newest, s.gate.Doubts.Outages = start, start+200*ms, outages
 		if s.replayUptime(); s.env.Uptime.Has(between) != want {
 			t.Errorf("with outages %v, the uptime is %v", outages, s.env.Uptime)
 		}

@@ -34,7 +34,7 @@ func (w *Witnesses) Add(more Witnesses) {
 // NoteUnproved says that the journal which was replayed may be older than the last one that the
 // node wrote. The replica remembers that, through further restarts, until it is active again.
 func (s *Replica) NoteUnproved() {
-	s.history.unproved, s.history.unsaved = true, true
+	s.history.unproved, s.gate.Unsaved = true, true
 }
 
 // mostUnproved reports whether two or three of the group's disks are unproved.

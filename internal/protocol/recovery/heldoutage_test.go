@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"slices"
@@ -24,12 +24,12 @@ func TestAnOutageIsShortenedOnlyByAWatermarkWithinIt(t *testing.T) {
 			want: stamp.Intervals{told[0], {From: 30, To: 40}, {From: 50, To: 60}},
 		},
 	} {
-		s := &Replica{}
-		s.watermark[far] = c.watermark
-		s.refuseTimes(far, c.before)
+		g := newGate(new(nodeview.View))
+		g.watermark[far] = c.watermark
+		g.RefuseTimes(far, c.before)
 		for range 2 {
-			if s.hearRefusals(far, s.withoutHeld(far, told)); !slices.Equal(s.refused[far], c.want) {
-				t.Errorf("%s: it refuses %v, not %v", name, s.refused[far], c.want)
+			if g.hearRefusals(far, g.WithoutHeld(far, told)); !slices.Equal(g.refused[far], c.want) {
+				t.Errorf("%s: it refuses %v, not %v", name, g.refused[far], c.want)
 			}
 		}
 	}
@@ -37,12 +37,12 @@ func TestAnOutageIsShortenedOnlyByAWatermarkWithinIt(t *testing.T) {
 
 func TestNoCutWaitsBeforeAnOutageThatAnotherHasEntered(t *testing.T) {
 	const far = 1
-	s := &Replica{env: new(Env)}
-	s.refuseTimes(far, stamp.Intervals{{From: 30, To: 60}})
+	g := newGate(new(nodeview.View))
+	g.RefuseTimes(far, stamp.Intervals{{From: 30, To: 60}})
 	for abroad, want := range map[stamp.Time]int{30: 1, 31: 0} {
-		s.env.stalledAbroad = (&nodeview.View{Now: 2 * staleAfter, Cut: stamp.Vector{far: abroad}}).StalledCut()
+		g.ledger.stalledAbroad = (&nodeview.View{Now: 2 * nodeview.StaleAfter, Cut: stamp.Vector{far: abroad}}).StalledCut()
 		var told [stamp.MaxRegions]stamp.Intervals
-		if s.AddRefusedBeyondCut(&told); len(told[far]) != want {
+		if g.AddRefusedBeyondCut(&told); len(told[far]) != want {
 			t.Errorf("beside a cut at %d, it reports %v", abroad, told[far])
 		}
 	}

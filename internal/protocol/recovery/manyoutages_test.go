@@ -1,8 +1,9 @@
-package replica
+package recovery
 
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -10,13 +11,13 @@ import (
 // This shows a known issue. Past its bound a group takes its two oldest outages for one, and
 // refuses a session that was last used between them. A story of so many restarts takes minutes.
 func TestAnIdleSessionOutlivesAnyNumberOfOutages(t *testing.T) {
-	s := &Replica{env: new(Env)}
+	g := newGate(new(nodeview.View))
 	idle := &wire.Request{Verb: wire.Read, Cut: stamp.Vector{15 * stamp.Second}}
 	for n := stamp.Time(1); n <= 2*stamp.MaxIntervals; n++ {
 		from := 10 * n * stamp.Second
-		s.doubts.merge(&wire.Doubts{Outages: stamp.Intervals{{From: from, To: from + stamp.Second}}})
-		s.refuseTimes(s.home, s.doubts.Outages)
-		if !s.doubted(idle) {
+		g.Doubts.Merge(&wire.Doubts{Outages: stamp.Intervals{{From: from, To: from + stamp.Second}}})
+		g.RefuseTimes(g.home, g.Doubts.Outages)
+		if !g.doubted(idle) {
 			continue
 		}
 		if n <= stamp.MaxIntervals {

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -47,36 +47,35 @@ func (l Loss) Describe(origin string) string {
 // Date formats a time for people.
 func Date(t stamp.Time) string { return time.UnixMicro(int64(t)).UTC().Format(time.RFC3339) }
 
-func (s *Replica) lossOf(r stamp.Region) Loss {
-	loss := &s.origins[r].loss
+func (g *Gate) lossOf(r stamp.Region) Loss {
+	loss := g.Loss(r)
 	return Loss{Origin: r, At: loss.At, From: loss.Recovered, Until: loss.Until, DroppedAt: loss.HidesBelow()}
 }
 
-// losses returns the latest of each region that has had one.
-func (s *Replica) losses() (all []Loss) {
-	for r := range topology.RegionsIn(s.lossy) {
-		all = append(all, s.lossOf(r))
+// Losses returns the latest of each region that has had one.
+func (g *Gate) Losses() (all []Loss) {
+	for r := range topology.RegionsIn(g.lossy) {
+		all = append(all, g.lossOf(r))
 	}
 	return all
 }
 
 // WhyLost reports whether a request would get LOST, and for which loss.
-func (s *Replica) WhyLost(req *wire.Request) (loss Loss, lost bool) {
-	if !s.lost(req) {
+func (g *Gate) WhyLost(req *wire.Request) (loss Loss, lost bool) {
+	if !g.lost(req) {
 		return Loss{}, false
 	}
-	for r := range topology.RegionsIn(s.lossy) {
-		if s.inLoss(req, r) {
-			return s.lossOf(r), true
+	for r := range topology.RegionsIn(g.lossy) {
+		if g.inLoss(req, r) {
+			return g.lossOf(r), true
 		}
 	}
 	return Loss{}, true
 }
 
-// lostReply carries the Loss in fields that a refusal has no other use for.
-func (s *Replica) lostReply(req *wire.Request) *wire.Reply {
-	loss, _ := s.WhyLost(req)
-	reply := s.newReply(req.ID, wire.Lost)
+// Explain adds the Loss to a reply with the outcome Lost, in fields that it has no other use for.
+func (g *Gate) Explain(req *wire.Request, reply *wire.Reply) *wire.Reply {
+	loss, _ := g.WhyLost(req)
 	reply.Cursor, reply.Safe, reply.Now = uint64(loss.Origin), loss.At, loss.DroppedAt
 	reply.Past[loss.Origin], reply.Until[loss.Origin] = loss.From, loss.Until
 	return reply

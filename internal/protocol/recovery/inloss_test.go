@@ -1,8 +1,9 @@
-package replica
+package recovery
 
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -18,13 +19,13 @@ func TestOnlyAnInquestSparesAnOlderSession(t *testing.T) {
 		"an inquest into an earlier loss": {stamp.Interval{From: 1, To: epoch - 1}, true},
 		"an inquest":                      {stamp.Interval{From: recovered, To: restart}, false},
 	} {
-		s, _ := activeReplica()
-		s.noteLoss(s.home, wire.Loss{At: at, Recovered: recovered, Epoch: epoch, Destroyed: c.destroyed})
+		g := newGate(new(nodeview.View))
+		g.NoteLoss(g.home, wire.Loss{At: at, Recovered: recovered, Epoch: epoch, Destroyed: c.destroyed})
 		for _, req := range []*wire.Request{
 			{Verb: wire.Snapshot, Cut: late, TokenCut: early},
 			{Verb: wire.Read, Cut: late, Before: early, Restart: restart},
 		} {
-			if lost := s.inLoss(req, s.home); lost != c.lost {
+			if lost := g.inLoss(req, g.home); lost != c.lost {
 				t.Errorf("after %s, verb %d gets LOST: %t", name, req.Verb, lost)
 			}
 		}
