@@ -12,7 +12,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -114,24 +113,18 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	if err != nil {
 		return err
 	}
-	reports := caughtUp(ctx, m, r, func() nodeReports { return asker.ReportsIn(ctx, m, r) })
-	date := exportDate(m, r, reports, now())
-	if err := begin(date); err != nil {
+	began, reports := now(), asker.ReportsIn(ctx, m, r)
+	opts.Start, err = transfer.ExportStart(ctx, opts, shownIn(m, r, reports), func(why error) {
+		printWarning(fmt.Sprintf("not every region answers, so the export has only the writes that %s shows: %v", m.Regions[r].Name, why))
+	})
+	if err != nil {
 		return err
 	}
-	opts.Check = func(ctx context.Context, id topology.NodeID) error { return showsDate(ctx, asker, m, id, date) }
-	if hasHoles(reports) {
+	if err := begin(exportDate(m, r, opts.Start.Past(), began)); err != nil {
+		return err
+	}
+	if mayHaveHoles(m, r, reports) {
 		opts.Uneven = m.Regions[r].Nodes
 	}
 	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
-}
-
-// hasHoles reports whether the replicas of a region may differ in the values that they have kept.
-func hasHoles(reports nodeReports) bool {
-	for _, report := range reports {
-		if report != nil && (report.Evicts || report.Holes) {
-			return true
-		}
-	}
-	return false
 }

@@ -1,10 +1,38 @@
 package server
 
 import (
+	"bytes"
+	"errors"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
+
+var errJoinedSession = errors.New("WP.SESSION takes one token; make that with WP.SYNC")
+
+// wpSession is WP.SESSION token [OWN]. It replaces the session of the connection's plain commands.
+// With OWN, listings and dumps are of this node's replicas.
+func (c *plainSession) wpSession(args [][]byte) error {
+	own := len(args) == 3 && is(args[2], "OWN")
+	if len(args) > 2 && !own {
+		return badOption(args[len(args)-1])
+	}
+	if bytes.ContainsRune(args[1], '.') {
+		return badToken(errJoinedSession)
+	}
+	session, err := token.Parse(args[1])
+	if err == nil && session.Cluster != 0 && session.Cluster != c.host.Map().Cluster {
+		err = token.ErrForeign
+	}
+	if err != nil {
+		return badToken(err)
+	}
+	c.session, c.ownReplicas = session, own
+	c.out = resp.AppendSimple(c.out, "OK")
+	return nil
+}
 
 // wpDump is MGET with each value's deadline, from the same read. The reply has all
 // the deadlines, as PEXPIRETIME gives them, and then all the values.
@@ -16,7 +44,7 @@ func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], t
 
 func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 	r := plain(node.Get, keys...)
-	r.ReadsThrough = withHints
+	r.ReadsThrough, r.OwnReplica = withHints, c.ownReplicas
 	err := checkKeys(keys)
 	if err == nil {
 		err = c.step(r)

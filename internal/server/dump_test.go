@@ -3,6 +3,10 @@ package server
 import (
 	"strings"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func TestADisputedValueIsExportedAndImportedAsSuch(t *testing.T) {
@@ -25,4 +29,24 @@ func TestRetainTakesNoOption(t *testing.T) {
 	c := start(t).dial()
 	c.Expect("WP.RETAIN", "+OK")
 	c.Expect("WP.RETAIN standby", "-ERR WP.RETAIN takes no option")
+}
+
+func TestAConnectionListsAndDumpsInTheSessionThatItIsGiven(t *testing.T) {
+	c := start(t).dial()
+	written := textOf(t, c, "WP.SET", "fare", "399", "new", "ID", "*")
+	uncoverable := testutil.Must(token.Parse([]byte(written)))
+	uncoverable.Now += 3600 * stamp.Second
+	c.Expect("WP.SESSION "+uncoverable.String(), "+OK")
+	c.Expect("SCAN 0", "-BADTOKEN")
+	c.Expect("WP.EXPORT fare", "-BADTOKEN")
+
+	c.Expect("WP.SESSION "+written+" OWN", "+OK")
+	foreign := uncoverable
+	foreign.Cluster++
+	c.Expect("WP.SESSION "+foreign.String(), "-BADTOKEN")
+	c.Expect("WP.SESSION "+written+".new", "-BADTOKEN WP.SESSION takes one token")
+	c.Expect("WP.SESSION fare", "-BADTOKEN")
+	c.Expect("WP.SESSION new ALL", "-ERR")
+	c.Expect("KEYS *", "*[$fare]")
+	c.Expect("WP.EXPORT fare", "*[:-1 :0 $399]")
 }

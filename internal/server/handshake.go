@@ -61,7 +61,7 @@ func (c *conn) quit([][]byte) error {
 
 func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
-	c.multi, c.order.wroteUpTo = nil, 0
+	c.multi, c.order.wroteUpTo, c.ownReplicas = nil, 0, false
 	c.logOut()
 	c.relist()
 	c.out = resp.AppendSimple(c.out, "RESET")

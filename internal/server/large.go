@@ -133,6 +133,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 // readAgain replaces r's outcome by that of a new read.
 func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 	again := &host.Call{Op: node.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
+	again.OwnReplica = r.OwnReplica
 	if err := c.call(again); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (c *plainSession) list(l *listing) error {
 		l.reserved += more
 	}
 	r := plain(node.Scan)
-	r.Cursor = l.cursor
+	r.Cursor, r.OwnReplica = l.cursor, c.ownReplicas
 	readable := c.user.Load().Read
 	var marked [][]byte
 	err := c.run(func(r *request) {
@@ -65,8 +65,9 @@ func (c *plainSession) list(l *listing) error {
 // listIfFound reads keys that have atomic writes open, and lists those with values.
 func (c *plainSession) listIfFound(l *listing, marked [][]byte) error {
 	for keys := range slices.Chunk(marked, maxHeldKeys) {
-		r, err := c.read(keys, 1)
-		if err != nil {
+		r := plain(node.Get, keys...)
+		r.MaxValue, r.OwnReplica = 1, c.ownReplicas
+		if err := c.step(r); err != nil {
 			return err
 		}
 		for i, key := range keys {

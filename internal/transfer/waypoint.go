@@ -17,6 +17,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 const (
@@ -33,8 +34,8 @@ const (
 )
 
 // FromWaypoint reads the keys that match a glob, and those of their groups, from a region
-// of the cluster m. Each key that exists throughout comes at least
-// once. It outlasts the failure of a node, and calls sink from one goroutine at a time.
+// of the cluster m. Every read reflects opts.Start, and each key that exists from then on comes at
+// least once. It outlasts the failure of a node, and calls sink from one goroutine at a time.
 func FromWaypoint(ctx context.Context, opts Region, m *topology.Map, match string, sink Sink) error {
 	return withGroups(func(match string, sink Sink) error { return scanRegion(ctx, opts, m, match, sink) }, match, sink)
 }
@@ -72,8 +73,8 @@ type Region struct {
 	client.Options
 	Cluster uint32
 	Number  stamp.Region
-	// Check, unless nil, may refuse the node that a new connection has reached.
-	Check func(context.Context, topology.NodeID) error
+	// Start is the token that an export's reads must reflect, as ExportStart gives it.
+	Start token.Token
 	// Uneven are the nodes that may have values which their peers lack. An export reads each
 	// of them, and fails if one does.
 	Uneven []topology.Node
@@ -98,9 +99,6 @@ func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
 	if id.Region() != r.Number {
 		return errElsewhere
 	}
-	if r.Check != nil {
-		return r.Check(ctx, id)
-	}
 	return nil
 }
 
@@ -109,7 +107,7 @@ type region struct {
 	opts Region
 	turn int
 	conn valkey.Client // nil between nodes
-	// alone says that no other node will do, so that one which fails is soon given up.
+	// alone says that only this node's own replicas will do, so that it is soon given up if it fails.
 	alone    bool
 	followed time.Time
 }
@@ -158,6 +156,10 @@ func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage,
 	if r.alone {
 		wait = nodeTimeout
 	}
+	return r.doWithin(ctx, wait, words...)
+}
+
+func (r *region) doWithin(ctx context.Context, wait time.Duration, words ...string) (valkey.ValkeyMessage, error) {
 	for giveUp := time.Now().Add(wait); ; r.moveOn() {
 		reply, err := r.ask(ctx, words)
 		if err == nil {
@@ -175,7 +177,19 @@ func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage,
 	if err := r.connect(ctx); err != nil {
 		return valkey.ValkeyMessage{}, err
 	}
-	return r.conn.Do(ctx, r.build(words)).ToMessage()
+	if r.opts.Start.Cluster == 0 {
+		return r.conn.Do(ctx, r.build(words)).ToMessage()
+	}
+	// The library redials by itself, so each read takes its session along.
+	session := []string{"WP.SESSION", r.opts.Start.String()}
+	if r.alone {
+		session = append(session, "OWN")
+	}
+	replies := r.conn.DoMulti(ctx, r.build(session), r.build(words))
+	if err := replies[0].Error(); err != nil {
+		return valkey.ValkeyMessage{}, err
+	}
+	return replies[1].ToMessage()
 }
 
 func (r *region) build(words []string) valkey.Completed {
