@@ -20,7 +20,7 @@ type Config struct {
 	Duration    time.Duration `default:"60s" help:"How long to measure, in whole seconds. 0 only preloads."`
 	Warmup      time.Duration `default:"2s" help:"How long to run before measuring."`
 	Keys        int           `default:"10000" help:"Number of fares."`
-	Preload     int           `default:"-1" help:"How many of the most popular fares to write first. -1 is all. 0 uses those of an earlier --duration 0s with this seed, one run at a time."`
+	Preload     int           `default:"-1" help:"How many of the most popular fares to write first. -1 is all. 0 uses those of an earlier --duration 0s with this seed."`
 	PreloadRate float64       `help:"The most fares a second to preload, over all generators. 0 is as fast as every region takes them."`
 	FeedRate    int           `default:"25" help:"The most writes a second of one fare feed. Lower it where a write takes over 30 ms."`
 	ValueSize   int           `default:"300" help:"Mean size of a value, in bytes."`

@@ -22,7 +22,7 @@ func overlap(t *testing.T, cfg Config) (wrong int) {
 					t.Error(err)
 					return
 				}
-				counts[i] = int(record.Summary().Wrong)
+				counts[i] = int(record.Summary().Wrong + record.Verdict.Bad)
 			})
 		}
 		runs.Wait()
@@ -37,10 +37,10 @@ func TestRunsThatPreloadTheirOwnFaresMayOverlap(t *testing.T) {
 	}
 }
 
-func TestRunsThatShareFaresReplaceEachOthersValues(t *testing.T) {
+func TestRunsThatShareFaresMayOverlap(t *testing.T) {
 	cfg := testConfig()
-	cfg.Preload = 0
-	if overlap(t, cfg) == 0 {
-		t.Error("the checker took another run's values for its own")
+	cfg.Preload, cfg.Verify = 0, true
+	if wrong := overlap(t, cfg); wrong != 0 {
+		t.Errorf("%d answers were wrong", wrong)
 	}
 }

@@ -126,7 +126,7 @@ func newGenerator(cfg Config, target Target, progress io.Writer, fail context.Ca
 		fares: newZipf(cfg.Keys), trends: newZipf(cfg.Keys/faresPerTrend + 1),
 		meter: newMeter(time.Now()),
 	}
-	g.checker = truth.Checker{Schedule: truth.Schedule{Fares: cfg.Keys, Feeds: g.mix.feeds(cfg.Keys, cfg.FeedRate)}, Run: run, Preloaded: cfg.Preload}
+	g.checker = truth.Checker{Schedule: truth.Schedule{Fares: cfg.Keys, Feeds: g.mix.feeds(cfg.Keys, cfg.FeedRate)}, Run: run, Began: uint32(g.born.Unix()), Preloaded: cfg.Preload}
 	if cfg.Verify {
 		g.ledger = &ledger{trends: map[int]bool{}}
 	}

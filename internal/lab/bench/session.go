@@ -138,7 +138,7 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing report.Timing) error {
 	var value []byte
 	if v != nil {
-		v.Run = s.g.checker.Run
+		v.Run, v.Written = s.g.checker.Run, uint32(s.g.now().Unix())
 		encode := v.Encode
 		if s.g.cfg.Values == "json" {
 			encode = v.EncodeJSON

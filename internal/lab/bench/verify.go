@@ -134,6 +134,8 @@ func (g *generator) compare(ctx context.Context, regions [][]driver.Cache, entry
 		keys[i] = r.Key
 	}
 	var first [][]byte
+	// A key that another run is writing need not be the same everywhere.
+	overlapped := make([]bool, len(batch))
 	for _, entries := range regions {
 		cache := entries[entry%len(entries)]
 		call, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
@@ -148,9 +150,12 @@ func (g *generator) compare(ctx context.Context, regions [][]driver.Cache, entry
 		for i, r := range batch {
 			past := slices.Clone(r.past)
 			r.Got = values[i]
-			if wrong := g.checker.Check(&past, []truth.Read{r.Read}, false); wrong != nil {
+			read := []truth.Read{r.Read}
+			wrong := g.checker.Check(&past, read, false)
+			overlapped[i] = overlapped[i] || read[0].Overlapped
+			if wrong != nil {
 				faults[i] = fmt.Sprintf("through %s: %s", cache.Name(), wrong[0].Detail)
-			} else if !bytes.Equal(values[i], first[i]) {
+			} else if !overlapped[i] && !bytes.Equal(values[i], first[i]) {
 				faults[i] = fmt.Sprintf("through %s: %s differs from the first region's", cache.Name(), r.Key)
 			}
 		}

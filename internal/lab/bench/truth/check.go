@@ -46,12 +46,16 @@ type Read struct {
 	step uint32
 	// foreign says that another run wrote Got.
 	foreign bool
+	// Overlapped is set by Check if that run did so during this one. Its write may rightly beat ours.
+	Overlapped bool
 }
 
 // Checker judges the answers of one run.
 type Checker struct {
 	Schedule
 	Run uint32
+	// Began is when the run did, like a Value's Written.
+	Began uint32
 	// Preloaded is how many fares were written by their feeds before step 1.
 	Preloaded int
 	// Forgetful is for a server that keeps nothing: its values need only be sound.
@@ -70,7 +74,7 @@ func (c *Checker) Check(past *Past, reads []Read, snapshot bool) []Wrong {
 	)
 	for i := range reads {
 		r := &reads[i]
-		r.step, r.foreign = 0, false
+		r.step, r.foreign, r.Overlapped = 0, false, false
 		if r.Got != nil {
 			v, ok := Decode(learned, r.Key, r.Got)
 			if !ok {
@@ -78,6 +82,7 @@ func (c *Checker) Check(past *Past, reads []Read, snapshot bool) []Wrong {
 				continue
 			}
 			r.foreign = v.Run != c.Run
+			r.Overlapped = r.foreign && v.Written >= c.Began
 			if !r.foreign {
 				r.step, learned = v.Step, v.Past
 			}
@@ -108,13 +113,12 @@ func (c *Checker) judge(past Past, r *Read) (Wrong, bool) {
 	case c.Forgetful:
 	case r.Got == nil && want.Present:
 		return Wrong{FalseMiss, fmt.Sprintf("%s: missing, but version %d is in the session's past", r.Key, want.Step)}, true
-	case r.Got == nil:
+	case r.Got == nil, r.Overlapped && r.Class != Own:
 		return Wrong{}, false
 	case r.Class == Own && !want.Present:
 		return Wrong{Undeleted, fmt.Sprintf("%s: got version %d after the session deleted it", r.Key, r.step)}, true
 	case r.step < want.Step && r.foreign:
-		return Wrong{Stale, fmt.Sprintf("%s: got a value written by another run, but this run's version %d is in the session's past; "+
-			"the likely cause is that a run or a preload with the same --seed overlaps this one", r.Key, want.Step)}, true
+		return Wrong{Stale, fmt.Sprintf("%s: got a value written by another run before this one began, but this run's version %d is in the session's past", r.Key, want.Step)}, true
 	case r.step < want.Step:
 		return Wrong{Stale, fmt.Sprintf("%s: got version %d, but version %d is in the session's past", r.Key, r.step, want.Step)}, true
 	}

@@ -27,13 +27,13 @@ func TestLastWriteMatchesReplay(t *testing.T) {
 }
 
 func TestCheck(t *testing.T) {
-	// Feed 0 writes fare 0 at odd steps, and fares 2 and 4 at steps 2 and 4.
-	c := Checker{Schedule: Schedule{Fares: 6, Feeds: 2}, Run: 7, Preloaded: 3}
+	// Feed 0 writes fare 0 at odd steps, and fares 2 and 4 at steps 2 and 4. Run n writes in second n.
+	c := Checker{Schedule: Schedule{Fares: 6, Feeds: 2}, Run: 7, Began: 7, Preloaded: 3}
 	rng := rand.New(rand.NewPCG(1, 2))
 	miss := func(n int) Read { return Read{Key: fmt.Sprint(n), Fare: n} }
 	fare := func(n int, run, step uint32, deps ...Mark) Read {
 		r := miss(n)
-		r.Got = Value{run, step, append(deps, Mark{uint32(n % 2), step})}.Encode(nil, r.Key, 50, rng.Uint64())
+		r.Got = Value{run, step, append(deps, Mark{uint32(n % 2), step}), run}.Encode(nil, r.Key, 50, rng.Uint64())
 		return r
 	}
 	as := func(r Read, class Class, e Expect) Read { r.Class, r.Expect = class, e; return r }
@@ -55,6 +55,7 @@ func TestCheck(t *testing.T) {
 		{"preloaded fare missing", []Read{fare(0, 7, 1)}, []Read{miss(2)}, false, FalseMiss},
 		{"unwritten fare missing", []Read{fare(0, 7, 1)}, []Read{miss(4)}, false, ""},
 		{"earlier run is old", []Read{fare(0, 7, 1)}, []Read{fare(0, 6, 99)}, false, Stale},
+		{"overlapping run may win", []Read{fare(0, 7, 1)}, []Read{fare(0, 8, 0)}, false, ""},
 		{"earlier run binds nothing", []Read{fare(0, 6, 99)}, []Read{fare(0, 7, 1)}, false, ""},
 		{"concurrent gets may differ", nil, []Read{fare(0, 7, 1), fare(4, 7, 4)}, false, ""},
 		{"a snapshot may not", nil, []Read{fare(0, 7, 1), fare(4, 7, 4)}, true, Torn},
@@ -79,7 +80,7 @@ func TestCheck(t *testing.T) {
 }
 
 func TestStaleReadNamesAnotherRun(t *testing.T) {
-	c := Checker{Schedule: Schedule{Fares: 1, Feeds: 1}, Run: 7, Preloaded: 1}
+	c := Checker{Schedule: Schedule{Fares: 1, Feeds: 1}, Run: 7, Began: 7, Preloaded: 1}
 	for run, want := range map[uint32]string{6: "written by another run", 7: "got version 0"} {
 		past := Past{{Feed: 0, Step: 3}}
 		wrong := c.Check(&past, []Read{{Key: "fare", Got: Value{Run: run}.Encode(nil, "fare", 50, 1)}}, false)

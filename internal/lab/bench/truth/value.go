@@ -16,11 +16,13 @@ type Value struct {
 	Run  uint32 // tells this run's writes from those an earlier run left
 	Step uint32 // a feed's step, or a count of the writes to a booking's key
 	Past Past   // what the writer had seen; for a fare, this includes its own step
+	// Written is when, in Unix seconds. It tells a run that overlaps this one from an earlier one.
+	Written uint32
 }
 
 const (
 	sumBytes    = 8
-	headerBytes = sumBytes + 4 + 4 + 2
+	headerBytes = sumBytes + 4 + 4 + 4 + 2
 	markBytes   = 8
 )
 
@@ -56,7 +58,7 @@ func (v Value) Encode(room []byte, key string, size int, seed uint64) []byte {
 }
 
 func (v Value) appendHeader(b []byte) []byte {
-	b = le.AppendUint32(le.AppendUint32(b, v.Run), v.Step)
+	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, v.Run), v.Step), v.Written)
 	b = le.AppendUint16(b, uint16(len(v.Past)))
 	for _, m := range v.Past {
 		b = le.AppendUint32(le.AppendUint32(b, m.Feed), m.Step)
@@ -78,7 +80,8 @@ func Decode(room Past, key string, b []byte) (v Value, ok bool) {
 
 func readHeader(room Past, b []byte) (v Value, ok bool) {
 	v.Run, v.Step, v.Past = le.Uint32(b[sumBytes:]), le.Uint32(b[sumBytes+4:]), room
-	marks, rest := int(le.Uint16(b[sumBytes+8:])), b[headerBytes:]
+	v.Written = le.Uint32(b[sumBytes+8:])
+	marks, rest := int(le.Uint16(b[sumBytes+12:])), b[headerBytes:]
 	for ; marks > 0 && len(rest) >= markBytes; marks, rest = marks-1, rest[markBytes:] {
 		v.Past = append(v.Past, Mark{le.Uint32(rest), le.Uint32(rest[4:])})
 	}
