@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -336,15 +335,6 @@ func knownRevision(err error) (revision int64) {
 		revision, _ = strconv.ParseInt(digits, 10, 64)
 	}
 	return revision
-}
-
-// beginQuick is begin for a call that can do without the cache.
-func (c *Client) beginQuick(ctx context.Context, keys ...string) (*batch, error) {
-	b, err := c.begin(ctx, keys...)
-	if err == nil {
-		b.timeout, b.failFast = min(cmp.Or(c.opts.FallbackAfter, cachePatience), c.opts.Timeout), true
-	}
-	return b, err
 }
 
 func (c *Client) quickRead(ctx context.Context, keys []string) ([][]byte, error) {

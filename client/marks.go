@@ -22,11 +22,12 @@ func (c *Client) Sync(ctx context.Context) error {
 		return err
 	}
 	s.noteClient(c)
-	return c.sync(ctx, s, "ALL")
+	return c.sync(ctx, s, false, "ALL")
 }
 
-// resolveMarks comes before each call.
-func (c *Client) resolveMarks(ctx context.Context, s *Session) error {
+// resolveMarks comes before each call. A sync waits for other regions, so its time does not show
+// that the cache is silent. A quick call finds that out by a command which needs no other server.
+func (c *Client) resolveMarks(ctx context.Context, s *Session, quick bool) error {
 	s.noteClient(c)
 	marks := s.state().marks
 	if mark := c.mark.Load(); mark != nil && c.opts.SeveralClusters {
@@ -35,14 +36,28 @@ func (c *Client) resolveMarks(ctx context.Context, s *Session) error {
 	if len(marks) == 0 {
 		return nil
 	}
-	return c.sync(ctx, s)
+	if quick {
+		if err := c.checkAnswers(ctx, s); err != nil {
+			return err
+		}
+	}
+	return c.sync(ctx, s, quick)
 }
 
-func (c *Client) sync(ctx context.Context, s *Session, options ...string) error {
+func (c *Client) checkAnswers(ctx context.Context, s *Session) error {
+	b := c.newBatch()
+	defer b.release()
+	b.session, b.token = s, token.New
+	b.makeQuick()
+	b.addKeyless(0, "WP.MERGE", token.New)
+	return b.run(ctx)
+}
+
+func (c *Client) sync(ctx context.Context, s *Session, failFast bool, options ...string) error {
 	before, start := s.state(), time.Now()
 	b := c.newBatch()
 	defer b.release()
-	b.session, b.token = s, c.spell(before.text)
+	b.session, b.token, b.failFast = s, c.spell(before.text), failFast
 	b.addKeyless(0, "WP.SYNC", append([]string{before.marks.JoinTo(b.token)}, options...)...)
 	err := b.run(ctx)
 	if c.opts.Trace != nil {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -30,4 +31,33 @@ func TestAStreamHasTheMarkOfARestartedRegion(t *testing.T) {
 			t.Errorf("got %s, want the mark %s", header, mark)
 		}
 	})
+}
+
+func TestASyncPutsOffOnlyTheFallbackThatItsOwnTripWouldCause(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault       func(*fakeRegion)
+		want        string
+		least, most time.Duration
+	}{
+		"slow": {want: "cached", least: 2 * time.Second, most: 5 * time.Second, fault: func(f *fakeRegion) {
+			f.with(func() { f.syncTakes = 2 * time.Second })
+		}},
+		"refused": {want: "loaded", most: 300 * time.Millisecond, fault: func(f *fakeRegion) {
+			f.answerWith(func(r request) string { return map[string]string{"WP.SYNC": "-TRYAGAIN cut off\r\n"}[r.words[0]] })
+		}},
+		"silent": {want: "loaded", least: 300 * time.Millisecond, most: 400 * time.Millisecond, fault: func(f *fakeRegion) {
+			f.with(func() { f.delay = 2 * time.Second })
+		}},
+	} {
+		scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, cache *client.Client) {
+			session, err := client.Import(token.Mark{Cluster: 7, Regions: 2}.String())
+			must(t, err)
+			c.fault(f)
+			began := time.Now()
+			row, err := cache.GetOrLoad(client.WithSession(ctx, session), "cached", 0, func(context.Context) ([]byte, error) { return []byte("loaded"), nil })
+			if took := time.Since(began); string(row) != c.want || err != nil || took < c.least || took > c.most {
+				t.Errorf("%s: got %q, %v after %v", name, row, err, took)
+			}
+		})
+	}
 }

@@ -160,3 +160,18 @@ func TestARacingLoadReplacesASetRowAndNoSet(t *testing.T) {
 }
 
 func noLag(context.Context) (time.Duration, error) { return 0, nil }
+
+func TestAFallbackInMidStreamBreaksTheStreamOff(t *testing.T) {
+	cache, session := wptest.New(t), client.NewSession()
+	ctx := client.WithSession(t.Context(), session)
+	set(ctx, t, cache, "fare", "399")
+	stream := session.Stream()
+	stream.Open()
+	set(ctx, t, cache, "fare", "455")
+	if err := errors.Join(stream.Cover(ctx), session.Merge("db-0000000000000001")); err != nil {
+		t.Fatal(err)
+	}
+	if err := stream.Cover(ctx); !errors.Is(err, client.ErrLateCall) {
+		t.Errorf("got %v", err)
+	}
+}

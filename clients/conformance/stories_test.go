@@ -74,6 +74,7 @@ var stories = []struct {
 	{"a streamed request covers its late calls", streamedRequestIsSent},
 	{"a service sees a caller's writes at each line of its request", streamedRequestIsReceived},
 	{"a streamed page arrives whole, and its browser sees its writes", streamedPage},
+	{"a slow sync sends no call to the database, and a refused one does", syncBeforeARow},
 	{"cookies may be for a whole domain", cookieDomain},
 	{"a task with no token sees every write after a sync", webhook},
 	{"a proxy's name is sent back", senderComesBack},

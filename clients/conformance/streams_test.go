@@ -9,9 +9,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -151,6 +154,38 @@ func streamedPage(s *stage) {
 	b.send(http.MethodGet, "!LOST", lost, s.get("k"))()
 	if kept := b.jar.Cookies(b.site); len(kept) > 0 {
 		s.Errorf("after LOST the browser has %v", kept)
+	}
+}
+
+// Each sync is held for longer than a client waits for a silent cache. A stall can still make the
+// call fall back, so the story asks for one call that did not.
+func syncBeforeARow(s *stage) {
+	s.want("ok", s.east, s.set("k", "set"))
+	marked := s.token + "." + string(resptest.Dial(s.T, s.east[0]).Do("WP.PIN", "new").Text)
+	read := s.load("k", func() string { return "loaded" })
+	slow := s.relayWith(s.west[0], func(words []string) bool {
+		if words[0] == "WP.SYNC" {
+			time.Sleep(400 * time.Millisecond)
+		}
+		return true
+	})
+	testutil.Eventually(s.T, "a call outlasts its sync", func() bool {
+		_, got, _ := s.post("/run", []string{marked}, encode(slow, read))
+		return got == "set"
+	})
+
+	var syncs atomic.Int32
+	cutOff := s.relayTo(s.west[0], func(words []string, pass func() []byte) []byte {
+		if words[0] != "WP.SYNC" {
+			return pass()
+		}
+		syncs.Add(1)
+		return []byte("-TRYAGAIN as the story has it\r\n")
+	})
+	s.token = marked
+	s.want("loaded", cutOff, read)
+	if syncs.Load() > 8 { // as in mergeBeforeAFallback
+		s.Errorf("the sync was tried %d times before the turn to the database", syncs.Load())
 	}
 }
 

@@ -28,11 +28,16 @@ export class Fallbacks {
   }
 }
 
+const isPart = (token: string) => /^db-[\da-f]{16}$/.test(token);
+
+/** The bits of those parts that no server has yet taken in. */
+export const bypassedKeys = (tokens: readonly string[]): bigint => tokens.filter(isPart).reduce((all, part) => all | BigInt(`0x${part.slice(3)}`), 0n);
+
 export function mark(session: Session, key: string): void {
   if (key.startsWith(GROUP_PREFIX)) return;
-  const parts = session.tokens().filter((token) => /^db-[\da-f]{16}$/.test(token));
+  const parts = session.tokens().filter(isPart);
   const bit = 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64);
-  const keys = parts.reduce((all, part) => all | BigInt(`0x${part.slice(3)}`), bit);
+  const keys = bypassedKeys(parts) | bit;
   session.advance(parts, `db-${keys.toString(16).padStart(16, "0")}`);
 }
 

@@ -239,7 +239,7 @@ export class Client {
    */
   async sync(): Promise<void> {
     const { session } = this;
-    await this.#merger.sync(session, session.marks(), "ALL");
+    await this.#merger.sync(session, session.marks(), false, "ALL");
   }
 
   /**

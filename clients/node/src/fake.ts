@@ -1,4 +1,5 @@
 import { randomBytes } from "node:crypto";
+import { bypassedKeys } from "./bypass.js";
 import { Client } from "./client.js";
 import { ID_LIFE_MS } from "./clock.js";
 import { WaypointError } from "./errors.js";
@@ -122,6 +123,9 @@ class Model implements Backend {
     const news = bodiesOf(text).filter((body) => !header.includes(seal(body)));
     if (news.some((body) => !named.includes(clusterOf(`${EVERYWHERE}-${body.subarray(FAKE.length).toString("hex")}`)))) {
       throw new WaypointError("ERR", "the stream's header cannot stand for this session: it has no mark of one of its clusters");
+    }
+    if (bypassedKeys(text.split(".")) & ~bypassedKeys(header.split("."))) {
+      throw new WaypointError("ERR", "the stream's header cannot stand for this session: it has since used a row that the cache did not take");
     }
     this.#pinned |= this.#pastOf(this.#sync(text, false));
     return this.#mark;

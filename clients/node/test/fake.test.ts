@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { FakeClient, MessageId, middleware, Session } from "../src/index.js";
+import { Outlet } from "../src/outlet.js";
 import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
@@ -159,4 +160,14 @@ inSession("the fake counts a TTL from the sending", async () => {
   assert.equal(String(await cache.get("hold")), "held");
   cache.advance(1000);
   assert.equal(await cache.get("hold"), null);
+});
+
+inSession("the fake breaks off a stream whose sender has since fallen back", async () => {
+  const session = new Session();
+  const cache = new FakeClient().using(session);
+  const outlet = new Outlet(session);
+  await cache.set("fare", "399");
+  await outlet.cover();
+  session.merge("db-0000000000000001");
+  await assert.rejects(async () => outlet.cover(), { code: "LATEWRITE" });
 });

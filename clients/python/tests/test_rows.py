@@ -7,7 +7,9 @@ from typing import Any
 import pytest
 from conftest import fails
 
-from waypoint import Client, Session, Source, WaypointError
+from waypoint import Client, Session, Source, WaypointError, _homes
+from waypoint._io import finish
+from waypoint._stream import Outlet
 from waypoint.testing import Fake
 
 
@@ -105,3 +107,14 @@ def test_the_fake_asks_the_primary_when_revisions_leave_a_row_in_doubt(fake: Fak
 def test_a_standby_whose_lag_is_not_reported_is_not_used() -> None:
     with Session():
         assert Fake().client.get_or_load_row("k", load) == b"new"
+
+
+def test_the_fake_breaks_off_a_stream_whose_sender_has_since_fallen_back() -> None:
+    cache, session = Fake().client, Session()
+    outlet = Outlet(session, _homes.blocking, cache._commands)
+    finish(outlet.open())
+    cache.using(session).set("fare", "399")
+    finish(outlet.settle())
+    session.merge("db-0000000000000001")
+    with pytest.raises(WaypointError, match="LATEWRITE"):
+        finish(outlet.settle())

@@ -35,8 +35,8 @@ func ParseMarked(text string) (Marked, error) {
 // Lacks returns the session's marks that the header does not have. Once those are resolved, a pin in
 // each cluster that the header marks makes it stand for the session, unless the error says otherwise.
 func (header Marked) Lacks(session Marked) (lacking Marks, _ error) {
-	if session.tokens[0].Bypass.Keys&^header.tokens[0].Bypass.Keys != 0 {
-		return nil, fmt.Errorf("%w: it has since used a row that the cache did not take", ErrBeyondHeader)
+	if err := header.CheckBypass(session); err != nil {
+		return nil, err
 	}
 	unmarked := func(cluster uint32) bool {
 		if cluster == 0 { // every cluster
@@ -50,6 +50,14 @@ func (header Marked) Lacks(session Marked) (lacking Marks, _ error) {
 		return nil, fmt.Errorf("%w: it has since gained a past in a cluster for which the header has no mark", ErrBeyondHeader)
 	}
 	return lacking, nil
+}
+
+// CheckBypass fails if the session has bypassed the cache for a key since the header. No pin records that.
+func (header Marked) CheckBypass(session Marked) error {
+	if session.tokens[0].Bypass.Keys&^header.tokens[0].Bypass.Keys != 0 {
+		return fmt.Errorf("%w: it has since used a row that the cache did not take", ErrBeyondHeader)
+	}
+	return nil
 }
 
 func (header Marked) has(t *Token) bool {

@@ -44,14 +44,20 @@ class Fallbacks:
         )
 
 
+def bypassed_keys(tokens: list[str]) -> int:
+    """The bits of those parts that no server has yet taken in."""
+    keys = 0
+    for found in filter(None, map(_PART.fullmatch, tokens)):
+        keys |= int(found[1], 16)
+    return keys
+
+
 def mark(key: bytes) -> None:
     if key.startswith(GROUP_PREFIX.encode()):
         return
     session = Session.current()
-    keys, parts = 1 << hashlib.sha256(key).digest()[0] % 64, []
-    for found in filter(None, map(_PART.fullmatch, session._branches())):
-        keys |= int(found[1], 16)
-        parts.append(found[0])
+    parts = list(filter(_PART.fullmatch, session._branches()))
+    keys = bypassed_keys(parts) | 1 << hashlib.sha256(key).digest()[0] % 64
     session._advance(parts, f"db-{keys:016x}")
 
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
+from ._bypass import bypassed_keys
 from ._clock import ID_LIFE
 from ._commands import Commands
 from ._io import Word
@@ -112,6 +113,8 @@ class _Model:
     ) -> Any:
         match words:
             case ["WP.PIN", str(token), str(header)]:
+                if bypassed_keys(token.split(".")) & ~bypassed_keys(header.split(".")):
+                    raise WaypointError("ERR", "the session has since used a row that the cache did not take")
                 own = header.rpartition(".")[2]
                 _pinned[own] = token
                 return own.encode()
