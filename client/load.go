@@ -77,8 +77,10 @@ func (o *RowOptions) allowsStandby(ctx context.Context) bool {
 // the miss did not see, so a slow load cannot bring back a replaced value. Load must
 // read the primary database; to read standbys, use GetOrLoadRow.
 //
-// Of the callers in a region that miss a key together, one loads it and the others
-// wait. An error from load is returned as it is, and nothing is cached. If the cache is
+// Of the callers in a region that miss a key together, one loads it. The others wait for as
+// long as it is alive, until their contexts end, or for a minute at most.
+//
+// An error from load is returned as it is, and nothing is cached. If the cache is
 // full, unreachable or not the user's to write, or load takes over a minute, its value is
 // returned without being cached. Stats counts that, and the default slog.Logger is warned.
 // Either way, no later read-through gives the session an older row. An error may say that

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -63,3 +64,28 @@ func TestUnreachableCacheIsPassedOverAtOnce(t *testing.T) {
 }
 
 func noLag(context.Context) (time.Duration, error) { return 0, nil }
+
+func TestCallersWaitForALiveLoadUpToTheirDeadlineOrAMinute(t *testing.T) {
+	for _, c := range []struct {
+		load, deadline, took time.Duration
+		want                 string
+	}{
+		{8 * time.Second, time.Hour, 8 * time.Second, "theirs"},
+		{8 * time.Second, 6 * time.Second, 6 * time.Second, ""},
+		{time.Hour, time.Hour, time.Minute, "own"},
+	} {
+		scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, cache *client.Client) {
+			ctx, cancel := context.WithTimeout(ctx, c.deadline)
+			defer cancel()
+			began := time.Now()
+			f.answerWith(func(r request) string {
+				value, text := map[bool]string{false: "$-1", true: "$6\r\ntheirs"}[time.Since(began) >= c.load], tokenAt(0, 1)
+				return map[string]string{"WP.LOAD": fmt.Sprintf("*3\r\n$%d\r\n%s\r\n%s\r\n$-1\r\n", len(text), text, value)}[r.words[0]]
+			})
+			row, err := cache.GetOrLoad(ctx, "absent", 0, func(context.Context) ([]byte, error) { return []byte("own"), nil })
+			if took := time.Since(began).Truncate(100 * time.Millisecond); string(row) != c.want || took != c.took || errors.Is(err, context.DeadlineExceeded) != (c.want == "") {
+				t.Errorf("%+v: got %q, %v after %v", c, row, err, took)
+			}
+		})
+	}
+}

@@ -207,8 +207,9 @@ const (
 	// cachePatience is the default of Options.FallbackAfter.
 	cachePatience = 300 * time.Millisecond
 
-	// loaderPatience is how long a caller waits for others' loads, and makes them wait for its own.
-	loaderPatience = 5 * time.Second
+	// loaderPatience is how long a caller waits for others' loads, and makes them wait for its own,
+	// unless its context ends first. It is the life of a ticket, so no slower load could be cached.
+	loaderPatience = time.Minute
 	// A caller that waits asks again after pauses that grow from minPoll to maxPoll.
 	minPoll, maxPoll = 2 * time.Millisecond, 32 * time.Millisecond
 	// renewEvery is how often a loader renews its lease, which is under a third of the term.

@@ -36,6 +36,7 @@ Each entry records one decision, with the problem, the options with their number
 | [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current, but [digests are longer](rows-with-one-digest.md) |
 | [values-and-hints](values-and-hints.md) | a `Set` that a racing load replaced | current |
 | [fills-that-never-ended](fills-that-never-ended.md) | slow loads that cancelled each other | current |
+| [a-sync-is-not-silence](a-sync-is-not-silence.md) | a needless fallback after a stream | current |
 | [disputed-writes](disputed-writes.md) | a write that races a load | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
 | [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | replaced in part by [tickets-before-rows](tickets-before-rows.md) |

@@ -2,4 +2,12 @@
 
 With three regions and a slow loader whose bytes varied, a key was never cached: 1,093 loads for 1,140 calls. By our reading, each cancelled fill ended the next load's lease, regions sat out at different moments, and after 5 s every waiter filled.
 
-Treating equal revisions as equal rows would not help `GetOrLoad`. Refusing later fills could keep sessions marked for ever. Neither was built. Instead there is one load at a time after a clash, and a caller that gets no turn falls back. Loads of over 5 s lose their lease, and can still overlap.
+Treating equal revisions as equal rows would not help `GetOrLoad`. Refusing later fills could keep sessions marked for ever. Neither was built. Instead there is one load at a time after a clash, and a caller that gets no turn falls back.
+
+## Loads of over 5 s
+
+Those lost their lease, so an 8 s loader still ran 181 times for one key. A holder now renews, and others wait, for up to a minute. That is a ticket's life, so nothing slower could be cached, and without such a bound the callers of a slower loader would queue for ever. A caller's own deadline ends its wait sooner, with an error. The cost is that a loader which hangs holds up its key's callers for that minute.
+
+The first fix had a region wait from the lower region's fill. But that region loads again only once its fill is cancelled, which can be a whole load later. If the regions began at different moments, their loads went on overlapping. The wait now counts from the last fill of the clash. Only regions that took part in it are waited for, or two that waited for an idle third would begin together. `TestRacingFillsEndWithARowCached` staggers three regions, and with 8 s loaders ends after 5 loads.
+
+A replica can time only the fill that it shows, so it allows the lower region twice that and a second. A region that is slower still is overtaken again. Timing the whole run of earlier fills would cover that, but by our reasoning could make a fast, often deleted key wait for many seconds, so it was not built.

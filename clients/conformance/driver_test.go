@@ -69,6 +69,8 @@ type step struct {
 	Revision int64    `json:"revision,omitempty"`
 	// LagMs is what a row or a page reports of its standby. If it is negative, that report fails.
 	LagMs int `json:"lagMs"`
+	// WaitMs, if set, is a load's deadline, after which its result is "!TRYAGAIN".
+	WaitMs int `json:"waitMs,omitempty"`
 
 	Headers map[string]string `json:"headers,omitempty"`
 	Steps   []step            `json:"steps,omitempty"`
@@ -189,6 +191,11 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	}
 	if err != nil {
 		return "", err
+	}
+	if s.WaitMs != 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.WaitMs)*time.Millisecond)
+		defer cancel()
 	}
 	ttl := time.Duration(s.TTLMs) * time.Millisecond
 	switch s.Op {
@@ -354,6 +361,9 @@ func show(values ...[]byte) string {
 }
 
 func codeOf(err error) string {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return "TRYAGAIN"
+	}
 	if errors.Is(err, client.ErrTurnedAway) {
 		return "TURNEDAWAY"
 	}

@@ -103,9 +103,18 @@ func (s *stage) crowd(result string, read step, loads *atomic.Int32) {
 
 func slowLoader(s *stage) {
 	var loads atomic.Int32
-	load := s.load("k", func() string { loads.Add(1); time.Sleep(1700 * time.Millisecond); return "row" })
+	load := s.load("k", func() string { loads.Add(1); time.Sleep(6 * time.Second); return "row" })
 	load.TTLMs = 1500
 	s.crowd("row", load, &loads)
+}
+
+func impatientCaller(s *stage) {
+	impatient := s.load("k", func() string { return "loaded twice" })
+	impatient.WaitMs = 100
+	s.want("!TRYAGAIN", s.east, s.load("k", func() string {
+		_, got, _ := s.post("/run", []string{token.New}, encode(s.east, impatient))
+		return got
+	}))
 }
 
 func unjudgedRow(s *stage) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -59,22 +61,18 @@ func TestLoadsOnRealServers(t *testing.T) {
 	})
 
 	t.Run("a dead loader is replaced, and its row is given to nobody else", func(t *testing.T) {
-		loading, finish := make(chan struct{}), make(chan struct{})
-		var dead sync.WaitGroup
-		dead.Go(func() {
-			_, _ = east.GetOrLoad(begin(), "stuck", 0, func(context.Context) ([]byte, error) {
-				close(loading)
-				<-finish
-				return []byte("old"), nil
-			})
+		dead := resptest.Dial(t, cluster.Node("us-east-1").Addr)
+		var miss resp.Value
+		testutil.Eventually(t, "it has the lease", func() bool {
+			miss = dead.Do("WP.LOAD", "stuck", "new", "LEASE", "dead")
+			return len(miss.Elems) == 3
 		})
-		<-loading
+		late := []string{"WP.FILL", "stuck", "old", string(miss.Elems[0].Text), string(miss.Elems[2].Text)}
 		for _, deletes := range []bool{false, true} {
 			ctx := begin()
 			if deletes {
 				testutil.NoError(t, east.Del(ctx, "stuck"))
-				close(finish)
-				dead.Wait()
+				testutil.Eventually(t, "its fill is answered", func() bool { return dead.Do(late...).Kind != resp.Error })
 			}
 			row, err := east.GetOrLoad(ctx, "stuck", 0, func(context.Context) ([]byte, error) { return fmt.Append(nil, deletes), nil })
 			if string(row) != fmt.Sprint(deletes) || err != nil {

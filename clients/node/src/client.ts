@@ -2,7 +2,7 @@ import { Fallbacks } from "./bypass.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
-import { type Cache, Filler, type Group, type LagReport, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
+import { type Cache, Filler, type Group, type Loaded, type LoadOptions, type Revision, revisionOption, type Source, type StandbyOptions } from "./load.js";
 import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
 import { MESSAGE_HEADER, type MessageId } from "./message.js";
 import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
@@ -38,17 +38,12 @@ export interface IdOptions {
   id?: MessageId;
 }
 
-export interface StandbyOptions {
-  /** Is called after a miss. If it is absent, fails, or reports 30 s or more, the loader is asked for "primary". */
-  standbyLagMs?: LagReport;
-}
-
-export interface RowOptions extends WriteOptions, StandbyOptions {
+export interface RowOptions extends LoadOptions, StandbyOptions {
   /** Lets `invalidate` drop the row. Every read of the key must then name it. */
   group?: string;
 }
 
-export interface PageOptions extends WriteOptions, StandbyOptions {
+export interface PageOptions extends LoadOptions, StandbyOptions {
   group?: Group;
 }
 
@@ -184,8 +179,8 @@ export class Client {
    * unreachable or not the user's to write, or `load` takes over a minute, its result is not cached. `fallbacks` counts
    * that, and the process gets a WaypointWarning. Either way, no later read-through gives the session an older row.
    */
-  async getOrLoad(key: string, load: () => Promise<string | Uint8Array>, options: WriteOptions = {}): Promise<Buffer> {
-    return new Filler(this.#quick, ttlOf(options), async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);
+  async getOrLoad(key: string, load: () => Promise<string | Uint8Array>, options: LoadOptions = {}): Promise<Buffer> {
+    return new Filler(this.#quick, options, async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);
   }
 
   /**
@@ -209,7 +204,7 @@ export class Client {
       for (const [key, row] of rows) if (row?.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
       return rows;
     };
-    return new Filler(this.#quick, ttlOf(options), checked, "any", options.standbyLagMs).get(keys, options.group);
+    return new Filler(this.#quick, options, checked, "any").get(keys, options.group);
   }
 
   /** Drops every row of a group in one write, which beats loads that are under way. Call it once the database has committed. */

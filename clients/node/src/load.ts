@@ -5,7 +5,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
 import type { Session } from "./session.js";
-import { checkKeys, MAX_KEYS, rowBytes } from "./words.js";
+import { checkedTtl, checkKeys, MAX_KEYS, rowBytes } from "./words.js";
 
 /** Which copies of the database a loader may read: also a standby, or only the primary. */
 export type Source = "any" | "primary";
@@ -23,6 +23,18 @@ export type Group = string | ((key: string) => string | undefined);
 
 /** Reports how many milliseconds the loader's slowest standby is behind the primary. */
 export type LagReport = () => number | Promise<number>;
+
+export interface LoadOptions {
+  /** The row expires after this long; by default, never. */
+  ttlMs?: number;
+  /** After waiting so long for another caller's load, the call fails with TRYAGAIN. By default it waits while that load is alive, and falls back after a minute. */
+  waitMs?: number;
+}
+
+export interface StandbyOptions {
+  /** Is called after a miss. If it is absent, fails, or reports 30 s or more, the loader is asked for "primary". */
+  standbyLagMs?: LagReport;
+}
 
 /** What a load needs of its client. */
 export interface Cache {
@@ -44,8 +56,8 @@ export interface Cache {
 export const STANDBY_LAG_MS = 60_000;
 /** Half of that, since a report may be some seconds old. */
 const MAX_REPORTED_LAG_MS = 30_000;
-/** How long a caller waits for others' loads, and makes them wait for its own. */
-const LOADER_PATIENCE_MS = 5000;
+/** How long a caller waits for others' loads, and makes them wait for its own. No slower load could be cached. */
+const LOADER_PATIENCE_MS = 60_000;
 /** The longest pause before it asks again. */
 const MAX_POLL_MS = 32;
 /** Under a third of a lease's term. */
@@ -59,7 +71,10 @@ export function revisionOption(revision: Revision | undefined): Argument[] {
   return ["REV", String(revision)];
 }
 
-const outOfReach = (error: unknown) => error instanceof WaypointError && error.retryable;
+/** The caller's own time has run out, so it does not fall back. */
+class WaitedOut extends WaypointError {}
+
+const outOfReach = (error: unknown) => error instanceof WaypointError && error.retryable && !(error instanceof WaitedOut);
 
 type Rows = ReadonlyMap<string, { value: string | Uint8Array; revision?: Revision }>;
 
@@ -97,11 +112,14 @@ export class Filler {
 
   constructor(
     private readonly cache: Cache,
-    private readonly ttlMs: number | undefined,
+    private readonly options: LoadOptions & StandbyOptions,
     private readonly load: (from: Source, keys: string[]) => Promise<Rows>,
     private from: Source,
-    private readonly standbyLagMs?: LagReport,
-  ) {}
+  ) {
+    const { ttlMs, waitMs = 0 } = options;
+    if (ttlMs !== undefined) checkedTtl(ttlMs);
+    if (typeof waitMs !== "number" || !(waitMs >= 0)) throw new WaypointError("INVALID", `waitMs is ${waitMs}; it must be a number from 0`);
+  }
 
   async get(keys: readonly string[], group?: Group): Promise<(Buffer | null)[]> {
     checkKeys(Array.isArray(keys) ? [...new Set(keys)] : keys);
@@ -146,7 +164,7 @@ export class Filler {
   }
 
   #startGeneration(cache: Cache, key: string): Promise<Buffer> {
-    return new Filler(cache, undefined, async () => new Map([[key, { value: newGeneration(this.cache.now()) }]]), "primary").getOne(key);
+    return new Filler(cache, {}, async () => new Map([[key, { value: newGeneration(this.cache.now()) }]]), "primary").getOne(key);
   }
 
   /**
@@ -154,9 +172,9 @@ export class Filler {
    * The lease is on one key: callers that held some of each other's keys would each wait, or each query.
    */
   async #awaitTurn(): Promise<unknown> {
-    const giveUpAt = performance.now() + LOADER_PATIENCE_MS;
+    const came = performance.now();
     for (let leased; (leased = this.#missing[0]); ) {
-      const refusal = await this.#awaitLease(leased, giveUpAt);
+      const refusal = await this.#awaitLease(leased, came);
       this.#began = performance.now();
       const rest = this.#missing.slice(1);
       // No reply is taken unless all are, or a late one would give a value to a key that has fallen back.
@@ -167,13 +185,14 @@ export class Filler {
     return undefined;
   }
 
-  async #awaitLease(slot: Slot, giveUpAt: number): Promise<unknown> {
+  async #awaitLease(slot: Slot, came: number): Promise<unknown> {
     this.#id = randomUUID();
     let refusal: unknown;
     try {
-      for (let pause = 2; performance.now() < giveUpAt; pause = Math.min(2 * pause, MAX_POLL_MS)) {
+      for (let pause = 2; performance.now() < came + LOADER_PATIENCE_MS; pause = Math.min(2 * pause, MAX_POLL_MS)) {
         slot.take(...(await this.#lookUp(this.cache, slot, "LEASE", this.#id)));
         if (slot.value || slot.ticket) return undefined;
+        if (performance.now() - came >= (this.options.waitMs ?? Infinity)) throw new WaitedOut("TRYAGAIN", "another caller is still loading the key");
         await sleep((pause * (1 + Math.random())) / 2);
       }
       // The call falls back. A fill out of turn could cancel that of the lease's holder.
@@ -254,7 +273,7 @@ export class Filler {
   /** Whether the cache still knows of every change that a standby may lack. */
   async #allowsStandby(): Promise<boolean> {
     try {
-      const lag = await this.standbyLagMs?.();
+      const lag = await this.options.standbyLagMs?.();
       return typeof lag === "number" && lag >= 0 && lag < MAX_REPORTED_LAG_MS;
     } catch {
       return false;
@@ -279,7 +298,8 @@ export class Filler {
   /** Returns why the cache did not take the row, if it did not. */
   #fill(cache: Cache, slot: Slot): Promise<unknown> {
     const took = performance.now() - this.#began; // servers count a TTL from the miss
-    const expiry = this.ttlMs === undefined ? [] : ["PX", Math.ceil(this.ttlMs + (took > RENEW_MS ? took : 0))];
+    const { ttlMs } = this.options;
+    const expiry = ttlMs === undefined ? [] : ["PX", Math.ceil(ttlMs + (took > RENEW_MS ? took : 0))];
     const filling = cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
     return filling.then(() => undefined, (error: unknown) => error);
   }

@@ -13,6 +13,7 @@ interface Step {
   value: string;
   ttlMs: number;
   lagMs: number;
+  waitMs?: number;
   url: string;
   group: string;
   revision?: number;
@@ -44,8 +45,8 @@ async function rows(url: string, keys: string[]) {
   return new Map(keys.map((key) => [key, { value }]));
 }
 
-async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
-  const options = { ttlMs: ttlMs || undefined };
+async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, waitMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
+  const options = { ttlMs: ttlMs || undefined, waitMs };
   const standbyLagMs = () => (lagMs < 0 ? Promise.reject(new Error("the standby is down")) : lagMs);
   const id = headers && ["set", "del", "atomic"].includes(op) ? new MessageId(headers, step) : undefined;
   switch (op) {

@@ -71,6 +71,10 @@ async def awaited_lag(step: Step) -> float:
     return lag(step)
 
 
+def wait_of(step: Step) -> float:
+    return float(step.get("waitMs", "inf")) / 1000
+
+
 def options(addrs: tuple[str, ...]) -> dict[str, Any]:
     if addrs[0] == "patient":
         return {"addrs": addrs[1:], "fallback_after": 5}
@@ -122,7 +126,7 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
         case "warm":
             return "/".join(map(str, client.warm(step["keys"], partial(rows, step), ttl, group=step["group"])))
         case "load":
-            return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl))
+            return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl, wait=wait_of(step)))
         case "consume":
             with Session.from_headers(step["headers"]):
                 return " ".join([run(client, services, each) for each in step["steps"]])
@@ -203,7 +207,7 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
         case "warm":
             return "/".join(map(str, await client.warm(step["keys"], load_rows, ttl, group=step["group"])))
         case "load":
-            return show(await client.get_or_load(key, load, ttl))
+            return show(await client.get_or_load(key, load, ttl, wait=wait_of(step)))
         case "consume":
             with Session.from_headers(step["headers"]):
                 return " ".join([await run_async(client, services, each) for each in step["steps"]])

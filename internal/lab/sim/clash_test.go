@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -29,14 +30,22 @@ func (w *world) loadInTurn(m *machine, takes stamp.Time, loads *int) {
 }
 
 func TestRacingFillsEndWithARowCached(t *testing.T) {
-	for _, takes := range []stamp.Time{5 * ms, 500 * ms, 2 * second} {
-		t.Run(takes.Duration().String(), func(t *testing.T) {
+	// Each has the time of a load in each region.
+	for _, takes := range [][3]stamp.Time{
+		{5 * ms, 5 * ms, 5 * ms}, {500 * ms, 500 * ms, 500 * ms}, {2 * second, 2 * second, 2 * second},
+		{8 * second, 8 * second, 8 * second}, {12 * second, 7 * second, 9 * second}, {6 * second, 9 * second, 20 * second},
+	} {
+		t.Run(fmt.Sprint(takes[0].Duration(), takes[1].Duration(), takes[2].Duration()), func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
 				w.runFor(second)
 				loads := 0
-				for end := w.now + 5*(takes+second); w.now < end; w.runFor(w.spread(ms, 20*ms)) {
-					w.loadInTurn(w.regions[w.IntN(3)][0], takes, &loads)
+				for began, end := w.now, w.now+5*(slices.Max(takes[:])+second); w.now < end; w.runFor(w.spread(ms, 20*ms)) {
+					// Each region begins while the loads of those before it are under way.
+					if r := w.IntN(3); w.now >= began+stamp.Time(r)*takes[0]*2/5 {
+						w.loadInTurn(w.regions[r][0], takes[r], &loads)
+					}
 				}
+				t.Log(loads, "loads")
 				for _, region := range w.regions {
 					if !w.must(region[0], "fare", node.Op{Kind: node.Get}).Results[0].Found || loads > 8 {
 						w.failf("after %d loads, the fills have not ended with a row at %v", loads, region[0])

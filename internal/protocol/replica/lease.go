@@ -27,13 +27,15 @@ type loadLease struct {
 // givesTurn reports whether a loader that has missed should load the key.
 //
 // Loads that overlap cancel each other if their bytes differ, and each then prompts another. So
-// after a clash there is one load at a time: no lease ends early, and a region waits for as long
-// as one with a lower number needs to fill the key again.
+// after a clash there is one load at a time. No lease ends early, and the lowest of the regions
+// that clashed loads first. The others wait for its fill, in case it still has callers.
 func (s *Replica) givesTurn(hash, loader uint64, missed stamp.Version, clash mvcc.Clash) bool {
-	// One term is for that region's last lease to lapse, and one for its fill's way here.
-	wait := min(clash.Took, longestLoad) + 2*leaseTerm
+	// Its load may be slower than the one that was timed. One term is for its last lease to
+	// lapse, and one for its fill's way here.
+	last := clash.Filled.Max()
+	turnAt := last + min(2*clash.Took, longestLoad) + 2*leaseTerm
 	for _, filled := range clash.Filled[:s.home] {
-		if filled != 0 && s.env.Now < filled+wait {
+		if filled > last-clash.Took && s.env.Now < turnAt {
 			return false
 		}
 	}

@@ -104,17 +104,30 @@ class Commands:
         await self.delete(group_key(group).decode())
 
     async def get_or_load(
-        self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL, renewer: Renewer, prefix: bytes = b""
+        self,
+        key: str,
+        load: Callable[[], Awaitable[Value]],
+        ttl: TTL,
+        renewer: Renewer,
+        prefix: bytes = b"",
+        wait: float = math.inf,
     ) -> bytes:
         """The row is stored behind the prefix, and a value without that is a miss."""
 
         async def unrevised(_: Source, __: list[str]) -> dict[str, tuple[Value, None]]:
             return {key: (await load(), None)}
 
-        return await Filler(self, renewer, ttl_millis(ttl), unrevised, "primary").get_one(key, prefix)
+        return await Filler(self, renewer, ttl_millis(ttl), unrevised, "primary", wait=wait).get_one(key, prefix)
 
     async def get_or_load_rows(
-        self, keys: Sequence[str], load: Loader, ttl: TTL, group: Group, renewer: Renewer, standby_lag: LagReport | None
+        self,
+        keys: Sequence[str],
+        load: Loader,
+        ttl: TTL,
+        group: Group,
+        renewer: Renewer,
+        standby_lag: LagReport | None,
+        wait: float,
     ) -> list[bytes | None]:
         async def revised(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int | None]]:
             rows = await load(source, missing)
@@ -124,7 +137,7 @@ class Commands:
 
         if isinstance(keys, str):
             raise WaypointError("INVALID", "get_or_load_rows takes a list of keys")
-        return await Filler(self, renewer, ttl_millis(ttl), revised, "any", standby_lag).get(keys, group)
+        return await Filler(self, renewer, ttl_millis(ttl), revised, "any", standby_lag, wait).get(keys, group)
 
     async def warm(self, keys: Keys, load: WarmLoader, ttl: TTL, group: Group, progress: Progress | None) -> Warmed:
         session = Session.current()

@@ -7,8 +7,8 @@ from typing import Any
 
 from ._io import finish
 
-PATIENCE = 5.0
-"""How long a caller waits for others' loads, and makes them wait for its own."""
+PATIENCE = 60.0
+"""How long a caller waits for others' loads, and makes them wait for its own. No slower load could be cached."""
 RENEW_EVERY = 0.15
 """Under a third of a lease's term."""
 _RENEWALS = int(PATIENCE / RENEW_EVERY)

@@ -48,6 +48,10 @@ class Cache(Protocol):
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]: ...
 
 
+class _WaitedOut(WaypointError):
+    """The caller's own time has run out, so it does not fall back."""
+
+
 @dataclass(eq=False)
 class _Slot:
     """The work on one key."""
@@ -81,8 +85,11 @@ class Filler:
         load: Loader,
         source: Source,
         standby_lag: LagReport | None = None,
+        wait: float = math.inf,
     ) -> None:
-        self._standby_lag = standby_lag
+        if not (isinstance(wait, int | float) and wait >= 0):
+            raise WaypointError("INVALID", f"wait is {wait!r}; it must be a number of seconds from 0")
+        self._standby_lag, self._wait = standby_lag, wait
         self._cache, self._renewer, self._millis, self._load, self._source = cache, renewer, millis, load, source
         self._missing: list[_Slot] = []
         self._id = ""  # names the call as the holder of a lease
@@ -99,7 +106,7 @@ class Filler:
             await self._read(with_values=not is_marked(Session.current()))
             refusal = await self._await_turn()
         except WaypointError as error:
-            if not error.retryable:
+            if not error.retryable or isinstance(error, _WaitedOut):
                 raise
             refusal = error
         if refusal:
@@ -141,10 +148,10 @@ class Filler:
 
         The lease is on one key: callers that held some of each other's keys would each wait, or each query.
         """
-        give_up_at = time.monotonic() + PATIENCE
+        came = time.monotonic()
         while self._missing:
             leased, *rest = self._missing
-            refusal = await self._await_lease(leased, give_up_at)
+            refusal = await self._await_lease(leased, came)
             self._began = time.monotonic()
             for slot, reply in zip(rest, await self._cache.call_all([slot.look_up() for slot in rest]), strict=True):
                 if isinstance(reply, WaypointError):
@@ -156,9 +163,9 @@ class Filler:
                 return refusal
         return None
 
-    async def _await_lease(self, slot: _Slot, give_up_at: float) -> WaypointError | None:
+    async def _await_lease(self, slot: _Slot, came: float) -> WaypointError | None:
         self._id, pause = secrets.token_hex(8), _MIN_POLL
-        while time.monotonic() < give_up_at:
+        while time.monotonic() < came + PATIENCE:
             try:
                 slot.take(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id)))
             except WaypointError as error:
@@ -168,6 +175,8 @@ class Filler:
                 return error
             if slot.value is not None or slot.ticket:
                 return None
+            if time.monotonic() - came >= self._wait:
+                raise _WaitedOut("TRYAGAIN", "another caller is still loading the key")
             await self._cache.backend.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _MAX_POLL)
         # The call falls back. A fill out of turn could cancel that of the lease's holder.

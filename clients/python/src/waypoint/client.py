@@ -1,6 +1,7 @@
 """Client and AsyncClient. Their calls use `Session.current()`, or the session that `using` was given."""
 
 import copy
+import math
 import ssl
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
@@ -144,7 +145,7 @@ class Client(_Base):
         """
         finish(self._commands.sync())
 
-    def get_or_load(self, key: str, load: Callable[[], Value], ttl: TTL = None) -> bytes:
+    def get_or_load(self, key: str, load: Callable[[], Value], ttl: TTL = None, *, wait: float = math.inf) -> bytes:
         """The value of a key; on a miss, the result of `load`, which is then cached.
 
         That fill loses to every write or delete that the miss did not see. `load` must read the primary database. Of
@@ -152,12 +153,15 @@ class Client(_Base):
         unreachable or not the user's to write, or `load` takes over a minute, its result is returned without being
         cached. `fallbacks` counts that, and the logger "waypoint" is warned. Either way, no later read-through gives
         the session an older row.
+
+        After `wait` seconds of waiting for another caller's load, the call fails with TRYAGAIN. By default it waits
+        while that load is alive, and falls back after a minute.
         """
 
         async def loaded() -> Value:
             return load()
 
-        return finish(self._commands.get_or_load(key, loaded, ttl, in_thread))
+        return finish(self._commands.get_or_load(key, loaded, ttl, in_thread, wait=wait))
 
     def get_or_load_row(
         self,
@@ -167,6 +171,7 @@ class Client(_Base):
         *,
         group: str | None = None,
         standby_lag: Callable[[], float] | None = None,
+        wait: float = math.inf,
     ) -> bytes:
         """`get_or_load` for a row and its revision, which may come from a standby.
 
@@ -179,7 +184,7 @@ class Client(_Base):
         """
         return (
             self.get_or_load_rows(
-                [key], lambda source, _: {key: load(source)}, ttl, group=group, standby_lag=standby_lag
+                [key], lambda source, _: {key: load(source)}, ttl, group=group, standby_lag=standby_lag, wait=wait
             )[0]
             or b""
         )
@@ -192,6 +197,7 @@ class Client(_Base):
         *,
         group: Group = None,
         standby_lag: Callable[[], float] | None = None,
+        wait: float = math.inf,
     ) -> list[bytes | None]:
         """`get_or_load_row` for a page of keys, with one round trip, and one call of `load` for all the misses.
 
@@ -205,7 +211,7 @@ class Client(_Base):
         async def lag() -> float:
             return standby_lag() if standby_lag else float("inf")
 
-        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread, lag))
+        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread, lag, wait))
 
     def warm(
         self,
@@ -269,8 +275,10 @@ class AsyncClient(_Base):
     async def sync(self) -> None:
         await self._commands.sync()
 
-    async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL = None) -> bytes:
-        return await self._commands.get_or_load(key, load, ttl, in_task)
+    async def get_or_load(
+        self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL = None, *, wait: float = math.inf
+    ) -> bytes:
+        return await self._commands.get_or_load(key, load, ttl, in_task, wait=wait)
 
     async def get_or_load_row(
         self,
@@ -280,11 +288,14 @@ class AsyncClient(_Base):
         *,
         group: str | None = None,
         standby_lag: Callable[[], Awaitable[float]] | None = None,
+        wait: float = math.inf,
     ) -> bytes:
         async def loaded(source: Source, _: list[str]) -> dict[str, tuple[Value, int]]:
             return {key: await load(source)}
 
-        return (await self.get_or_load_rows([key], loaded, ttl, group=group, standby_lag=standby_lag))[0] or b""
+        return (await self.get_or_load_rows([key], loaded, ttl, group=group, standby_lag=standby_lag, wait=wait))[
+            0
+        ] or b""
 
     async def get_or_load_rows(
         self,
@@ -294,8 +305,9 @@ class AsyncClient(_Base):
         *,
         group: Group = None,
         standby_lag: Callable[[], Awaitable[float]] | None = None,
+        wait: float = math.inf,
     ) -> list[bytes | None]:
-        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task, standby_lag)
+        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task, standby_lag, wait)
 
     async def warm(
         self,
