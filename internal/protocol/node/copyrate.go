@@ -33,7 +33,8 @@ func (m *meter) note(count uint64, elapsed, span stamp.Time) {
 func (n *Node) paceCopies() {
 	p, env, c := &n.pacing, &n.env, &n.env.Counters
 	elapsed := env.Mono - n.tickedAt
-	p.ops.note(c.Reads+c.Writes+p.served, elapsed, opsSpan)
+	calls := n.gateway.Counts()
+	p.ops.note(calls.Reads+calls.Writes+p.served, elapsed, opsSpan)
 	p.taken.note(c.Taken, elapsed, opsSpan)
 	p.traffic.note(c.BytesSent-c.SourcedBytes, elapsed, trafficSpan)
 	if steps := c.CopiedBytes + c.SourcedBytes; steps != p.steps {
@@ -41,7 +42,7 @@ func (n *Node) paceCopies() {
 	} else if env.Mono-p.stepAt > trafficSpan {
 		p.began, p.ordinary = env.Mono, p.traffic.rate
 	}
-	env.Repair.Copies.Rate = p.rate(env.Tuning.CopyRate, env.Mono, n.strained())
+	env.Repair.Copies.Rate = p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
 }
 
 // rate returns the bytes a second that the node can spare for copies. One that is

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"math/rand/v2"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -21,14 +23,14 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 		{"busy, and sending much", 8000, 40 * mib, 30 * stamp.Second, 18, 22},
 		{"busy, after minutes of copying", 8000, 8 * mib, 730 * stamp.Second, 120, 130},
 	} {
-		n := assemble()
+		n := bare()
 		env := &n.env
-		env.Tuning, env.Mono = DefaultTuning(), monoOrigin
+		env.Tuning, env.Mono = DefaultTuning(), gateway.MonoOrigin
 		beats := uint64(stamp.Second / env.Tuning.Heartbeat)
 		var lastSecond uint64
 		for at := -10 * stamp.Second; at < c.copying; at += env.Tuning.Heartbeat {
 			n.tickedAt, env.Mono = env.Mono, env.Mono+env.Tuning.Heartbeat
-			env.Counters.Reads += c.ops / beats
+			n.gateway.CountReads(c.ops / beats)
 			env.Counters.BytesSent += c.traffic / beats
 			if n.paceCopies(); at >= 0 {
 				sent := uint64(env.Repair.Copies.Rate) / beats
@@ -43,4 +45,11 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 			t.Errorf("%s: %d MiB a second, want %d to %d", c.name, got, c.least, c.most)
 		}
 	}
+}
+
+// bare returns a Node that has no map.
+func bare() *Node {
+	n := assemble()
+	n.gateway = gateway.New(gateway.Config{Env: &n.env.View, Rand: rand.New(rand.NewPCG(1, 1))})
+	return n
 }

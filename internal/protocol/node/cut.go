@@ -16,7 +16,7 @@ import (
 type regionalCut struct {
 	*core
 	*outbox
-	*routing
+	*vicinity
 
 	aggregator *cut.Aggregator
 	listeners  []*peer
@@ -28,7 +28,6 @@ type regionalCut struct {
 	publishedAt, reportedAt stamp.Time
 	reach                   wire.Reach
 	cutMessage              wire.Cut
-	cutQuery                cutQuery
 	endings                 endings
 }
 
@@ -112,7 +111,7 @@ func (n *regionalCut) onReach(from *peer, m *wire.Reach) {
 		return
 	}
 	// Its own reports would count as time in which every other group was silent.
-	if from == n.self && n.cutOffFor(cut.DeafAfter) {
+	if from == n.self && n.gateway.CutOffFor(cut.DeafAfter) {
 		return
 	}
 	if n.aggregator == nil {
@@ -144,7 +143,7 @@ func (n *regionalCut) publishCut() {
 	n.raiseHold()
 	n.cutMessage = n.describeCut()
 	since := n.env.Mono - n.publishedAt
-	if since < n.env.Tuning.Stream/2 || n.cutMessage == n.published && since < shunFor {
+	if since < n.env.Tuning.Stream/2 || n.cutMessage == n.published && since < repeatCutAfter {
 		return
 	}
 	n.published, n.publishedAt = n.cutMessage, n.env.Mono
@@ -158,4 +157,25 @@ func (n *regionalCut) publishCut() {
 	for _, p := range n.listeners {
 		n.send(p, 0, &n.cutMessage)
 	}
+}
+
+func (n *regionalCut) sendCut(to topology.NodeID, query bool) {
+	if to != 0 && to != n.env.Self {
+		n.send(n.peer(to), 0, &wire.Cut{Cut: n.env.Cut, Hold: n.env.Hold.At, Query: query})
+	}
+}
+
+func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
+	if from.Region() != n.home {
+		n.hearAbroad(from.Region(), m)
+		return
+	}
+	if m.Query && (!m.Cut.Covers(&n.env.Cut) || !m.Hold.Covers(&n.env.Hold.At)) {
+		n.sendCut(from, false)
+	}
+	if m.HearsAll && n.aggregator != nil {
+		n.aggregator.HeardElsewhere()
+	}
+	n.env.Cut.Merge(&m.Cut)
+	n.hearHold(m)
 }

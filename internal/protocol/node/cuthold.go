@@ -8,7 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// cutHold is the node's part in holding the floor back; see replica.Hold. The aggregators
+// cutHold is the node's part in holding the floor back; see nodeview.Hold. The aggregators
 // of a scope's regions tell their cut to those of the other regions.
 type cutHold struct {
 	// outside has the sets of several regions that this one is not in.

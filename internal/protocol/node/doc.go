@@ -1,5 +1,5 @@
 // Package node is everything that one server does, as a state machine: its
-// replicas, its work as an entry server, its clock and its share of the regional
+// replicas, its gateway, its clock and its share of the regional
 // cut. It does no I/O and reads no clock, so that the server and the simulator
 // drive the same code. It is not safe for concurrent use, but for LocalReads.
 //
@@ -20,26 +20,18 @@
 //
 // # Where things are
 //
-// Start at parts.go, which lists the parts of a Node, and then read the first two rows.
+// Start at parts.go, which lists the parts of a Node. Clients' calls are in package gateway.
 //
-//	a read of its own shards  localread
-//	any other call            op, entry, progress; view for a read, write for a write
-//	whether a call may begin  admission, uncoverable, arrival, cutquery, pause, stall, late, leapcheck
-//	reaching a replica        forward, brief, route, hedge, trips, backlog, deadline, outage, far, faranswers
-//	atomic writes             atomic, atomicretime, marks, trials, turns, finisher
-//	other commands            count, fill, lease, retime, retain, messageid, superseded
-//	other nodes' frames       node, intake, outbox, linking
+//	joining the gateway       calls, local, localread
+//	work that it is given     finisher, gathering
+//	other nodes' frames       node, intake, outbox, linking, neighbours
 //	the regional cut          cut, cutshards, cuthold, watermarks
-//	time and load             tick, pings, spacing, copyrate, repairshare
-//	memory and disk           memory, reclaim, largewrites, packing, journal, syncs
-//	recovery                  era, restarts, roll, witness, quorum, retired, lost
+//	scopes                    scopes
+//	time and load             tick, pings, spacing, copyrate, repairshare, steps
+//	memory and disk           memory, peak, reclaim, disk, journal, resume, syncs, upgrade
+//	recovery                  era, roll, witness, quorum, retired, judge
+//	reports                   status, lag, pingtimes
+//	timeouts and limits       tunables
 //
-// # Words
-//
-//   - A call's entry server is the node that its client asked. The type entry is that role,
-//     and has nothing to do with an entry of a log, which is an mvcc.Entry.
-//   - An Op is one call. A round of an Op asks one replica of each shard that it needs,
-//     and a part is one shard's share of that round.
-//   - In spacing.go, package host and the manual, a round is something else: one batch
-//     of all the work of a busy node.
+// In spacing.go, package host and the manual, a round is one batch of all the work of a busy node.
 package node

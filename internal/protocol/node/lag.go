@@ -51,3 +51,12 @@ func (n *core) shown() stamp.Vector {
 	}
 	return floor
 }
+
+// horizon returns how far the node's replicas have settled region r's writes. After
+// a restart that is ahead of the regional cut.
+func (n *core) horizon(r stamp.Region) (at stamp.Time) {
+	for _, s := range n.replicas {
+		at = max(at, s.Horizon(r))
+	}
+	return at
+}

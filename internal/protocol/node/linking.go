@@ -13,7 +13,7 @@ type linking struct {
 	*core
 	*spacing
 	*outbox
-	*routing
+	*vicinity
 
 	unlinked []*peer
 	// The next link is due at linkAt, and each linkGap after that.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -98,7 +98,7 @@ func (n *pings) mostReplicasAnswer(groups []topology.Group) bool {
 // answers asks a node for its map's version, and reports whether it has told it lately.
 func (n *pings) answers(id topology.NodeID) bool {
 	p := n.peer(id)
-	if p != n.self && n.env.Mono-p.pingedAt > 4*replica.IdleBeat {
+	if p != n.self && n.env.Mono-p.pingedAt > 4*nodeview.IdleBeat {
 		n.ping(p)
 	}
 	return p == n.self || n.env.Mono-n.maps[id].at < quorumCheckLife

@@ -4,12 +4,25 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology/topologytest"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
+
+type noLinks struct{}
+
+func (noLinks) Open(topology.NodeID)         {}
+func (noLinks) Send(topology.NodeID, []byte) {}
+func (noLinks) Unread(topology.NodeID) int   { return 0 }
+func (noLinks) Queued(topology.NodeID) int   { return 0 }
 
 // A grant of zero means no limit, and a link comes up just as its backlog is to leave.
 func TestEveryPingOnANewLinkHasAGrant(t *testing.T) {
-	l, far := newLonely(t), topology.MakeID(1, 1)
+	m := topologytest.OneGroup(t)
+	l, far := New(Config{ID: m.Regions[0].Nodes[0].ID, Map: m, Arenas: slab.Arenas{slab.NewOnHeap()}}, noLinks{}), topology.MakeID(1, 1)
+	l.Start(0, stamp.Second, false)
+	l.Tick()
 	l.LinkUp(far)
 	var reader wire.Reader
 	pings := 0

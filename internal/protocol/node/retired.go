@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -10,12 +9,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // The node's part in retiring a region; replica/retired.go has the whole story.
-
-var errClosed = fmt.Errorf("%w this region is being retired; use another", ErrTryAgain)
 
 // endings is what an aggregator has heard of each retired region.
 type endings [stamp.MaxRegions]cut.Ending
@@ -32,28 +28,6 @@ func (n *core) noteRetired(m *topology.Map) {
 // fenced reports whether a node is in a retired region. One that still runs could
 // otherwise add to a history that the others have ended.
 func (n *core) fenced(id topology.NodeID) bool { return n.env.Retired&(1<<id.Region()) != 0 }
-
-// closed reports whether the node's own region is about to be retired. Its tokens
-// must then stand still, so that the other regions can come to cover them all.
-func (n *core) closed() bool {
-	region := n.env.Map.Regions[n.home]
-	return region != nil && region.Closed
-}
-
-// checkRetirement refuses a token in a closed region, or past a sealed one's end.
-func (n *admission) checkRetirement(t *token.Token) error {
-	if n.closed() {
-		return errClosed
-	}
-	if n.env.Sealed == 0 {
-		return nil
-	}
-	past := t.Past()
-	if n.env.Exceeded(&past) {
-		return n.lostInRetirement(&past)
-	}
-	return nil
-}
 
 // onDrained seals a retired region once every shard has drained it.
 func (n *regionalCut) onDrained(shard keyspace.Shard, m *wire.Drained) {

@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -12,11 +13,11 @@ import (
 
 // working returns a node that has served so many reads a second for a while.
 func working(tuning Tuning, reads uint64) *Node {
-	n := assemble()
-	n.tuned, n.env.Tuning, n.env.Mono = tuning, tuning, monoOrigin
+	n := bare()
+	n.tuned, n.env.Tuning, n.env.Mono = tuning, tuning, gateway.MonoOrigin
 	for range 500 {
 		n.tickedAt, n.env.Mono = n.env.Mono, n.env.Mono+10*ms
-		n.env.Counters.Reads += reads / 100
+		n.gateway.CountReads(reads / 100)
 		n.paceCopies()
 	}
 	return n
@@ -114,7 +115,7 @@ func gapUnder(t *testing.T, reads, writes uint64) (gap stamp.Time) {
 			t.Fatal(err)
 		}
 		n.tickedAt, n.env.Mono = n.env.Mono, n.env.Mono+10*ms
-		n.env.Counters.Reads += reads / 100
+		n.gateway.CountReads(reads / 100)
 		n.paceCopies()
 		gap = n.NoteWait(10 * ms)
 	}

@@ -2,16 +2,12 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Safety margins. A promise rests on each of these, so none is a matter of speed alone.
 const (
-	// idLead is how long before its time a write's ID is good.
-	idLead = 250 * ms
 	// inTouch is how old the last word from a neighbour or another region may be.
 	// It is less than clock.WaitForRegions.
 	inTouch = 4 * clock.Interval
@@ -20,91 +16,12 @@ const (
 	// firstElectors is how many nodes are asked at a region's first start. A replica set is
 	// no majority of them, and a large region need not wait for most of its nodes.
 	firstElectors = 2*topology.Replicas + 1
-	// forgottenAfter is how long a token may name a restart that is no longer listed, and be
-	// judged by the replicas' outages alone. One start of a large region fills the list.
-	forgottenAfter = 600 * stamp.Second
 	// rollLag lets what a node learns as its replicas become active spread, before others
 	// take it to have told all that it knows; see roll.go.
 	rollLag = 500 * ms
 	// witnessEvery is how often a node journals how far its neighbours have come. That is how
 	// it can tell one that returns on an old disk.
 	witnessEvery = 200 * ms
-	// pauseAfter is how overdue a tick must be to count as a pause, which makes waiting writes
-	// without an ID unsafe; see pause.go. An idle node ticks every IdleBeat, so every pause of
-	// 100 ms is noticed. A write may take that long in any case.
-	pauseAfter = 75 * ms
-)
-
-// Deadlines.
-const (
-	// farFuture is the lead from which a token cannot be of this cluster's making.
-	farFuture = 10 * stamp.Second
-	// crowdInVain is the number of waiting Ops from which the node refuses at once those that
-	// need an unreachable region or group, and does not let each run to its deadline.
-	crowdInVain = 512
-	// lightBytes is the largest value that adds little to the memory of its Op.
-	lightBytes = 1 << 10
-
-	// readLimit is the promised bound on a read's wait.
-	readLimit = 100 * ms
-	// leastReadWait leaves a hedge time to be answered, whatever the delays.
-	leastReadWait = 64 * ms
-	// latenessFade is the number of ticks over which lateness is forgotten.
-	latenessFade = 256
-	// expireEvery bounds how often the Ops are looked through.
-	expireEvery = ms
-	// writeRounds is how many flushes a forwarded write waits for.
-	writeRounds = 4
-	// An Op that is on its way gets queueStages times the node's queueing, up to maxQueueing.
-	queueStages = 32
-	maxQueueing = stamp.Second
-	// slowBytesPerMicro is the least speed expected of values between nodes.
-	slowBytesPerMicro = 10
-
-	// FarLimit is the longest that an Op with far parts may take, but for its values' transfer.
-	FarLimit = 2 * stamp.Second
-	// maxFarTrip is about the longest round trip.
-	maxFarTrip = 300 * ms
-	// tripsToLink is how many round trips a new link takes, with TLS.
-	tripsToLink = 4
-
-	// outageLasts is how long calls to a group that is down are refused at once. It lets the
-	// next trial calls fail before then.
-	outageLasts = 3 * replica.ReadWait
-)
-
-// Hedges, and the choice of replicas.
-const (
-	// cutOffAfter is the silence of all other zones after which a node calls itself cut off.
-	// It spans two pings and their answers.
-	cutOffAfter = 2*clock.Interval + 250*ms
-
-	// askAgainAfter spaces out the attempts at a request that every replica has refused.
-	askAgainAfter = 8 * ms
-	// leaseAfter is the least that a replica gets to answer about a lease, since
-	// another would grant a second one.
-	leaseAfter = 40 * ms
-	// keyMicros is the most that a replica takes over one key of a read.
-	keyMicros = 4
-
-	// tripTicks is about how many ticks the mean round trip to replicas is taken over.
-	tripTicks = 16
-	// A trip is unusual from unusualTrips times the mean. One counts as maxTrip at most.
-	unusualTrips = 3
-	maxTrip      = 70 * ms
-	// calmTrip is the longest trip between zones that has no queue in it.
-	calmTrip = 2 * ms
-	// A replica is slow once its trips pass the mean by one part in slowShare, and calmTrip more.
-	slowShare = 8
-	// slowFor is how long new requests then go to others.
-	slowFor = stamp.Second
-	// shunFor is how long a node is avoided after it was silent or could not serve.
-	// One that falls silent again within relapseWithin is avoided twice as long, up to maxRest.
-	shunFor       = 100 * ms
-	relapseWithin = 250 * ms
-	maxRest       = 16 * shunFor
-	// restPing is how long such a node may be quiet, while it is avoided, before it gets a ping.
-	restPing = 12 * ms
 )
 
 // Ticks and rounds.
@@ -140,8 +57,6 @@ const (
 
 	// linger is how long a node keeps its quick heartbeat after its last work.
 	linger = 150 * ms
-	// stallAfter is well above a timer's slack, and is the time from which a command counts as slow.
-	stallAfter = 10 * ms
 )
 
 // Batches.
@@ -163,9 +78,6 @@ const (
 	// window is how many bytes of entries may wait on a link. It is small, so that
 	// a backlog does not delay reports and replies for long.
 	window = 256 << 10
-
-	// keptValueBytes is the largest buffer that an Op keeps for reuse.
-	keptValueBytes = 64 << 10
 	// readableFor is how long reads go by one reading of the clock.
 	readableFor stamp.Time = 200
 )
@@ -175,28 +87,14 @@ const (
 	// reportSpacing limits an aggregator to one report in so many microseconds, from all the
 	// nodes of its region together.
 	reportSpacing = 200
-
-	// The least times between queries for the cut, however many writes wait for it.
-	queryAggregatorsEvery = ms
-	queryEveryoneEvery    = 50 * ms
+	// repeatCutAfter is how often an aggregator tells a cut that has not changed.
+	repeatCutAfter = 100 * ms
 )
 
 // Atomic and large writes.
 const (
-	// finishEvery is how often atomic writes that were left open are looked for.
-	finishEvery = 250 * ms
 	// finishAtOnce bounds the Ops of each kind that one such pass starts, for each replica.
 	finishAtOnce = 256
-	// finisherBudgets is how many budgets for large writes the finisher may fill. Clients
-	// fill only one, and so cannot starve it.
-	finisherBudgets = 2
-
-	// largeBytes is the size above which a write counts against the budget for large ones.
-	// The number of calls in hand bounds the others.
-	largeBytes = 64 << 10
-	// The budget is largeShare of the memory limit, in percent, or at least minLargeBudget.
-	largeShare     = 3
-	minLargeBudget = 2 * keyspace.MaxValueBytes
 )
 
 // Memory. A share is a percentage of the limit.
@@ -299,15 +197,8 @@ const (
 
 // The relations that the code relies on. One that does not hold fails to compile.
 const (
-	// Replicas take every ID that a node does.
-	_ = uint64(replica.MaxLead - idLead)
 	// A region that was in touch cannot have begun a time of its own.
 	_ = uint64(clock.WaitForRegions - inTouch - 1)
-	// A pause as long as a read's limit is noticed, even on an idle node.
-	_ = uint64(readLimit - pauseAfter - replica.IdleBeat)
-	// A read's wait ends within its limit, and leaves time for a hedge.
-	_ = uint64(readLimit - replica.ReadWait)
-	_ = uint64(replica.ReadWait - leastReadWait)
 	// Writes are refused before values stay on disk, and that before writers must wait.
 	_ = uint64(arenaShare - fullShare)
 	_ = uint64(settledShare - arenaShare)

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+// A call adds this region's times to its session's past. If a cut then kept the rest of
+// that past from arriving, no region would have all of it, and the session could go on
+// nowhere until the network healed. Nobody can tell in time whether a cut has begun, so a
+// session that has moved is served only once its past has arrived. Until then it can go
+// back.
+//
+// A read waits for that at its replica; see requestFor. A write waits until every shard has its
+// past, as replica/arrival.go explains.
+
+// awaitArrival is admitWrite's part in that.
+func (g *Gateway) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error) {
+	r, awaits := g.env.Awaits(past, g.local.Horizon)
+	op.request.Homebound = !awaits
+	if _, held := errors.AsType[notArrivedError](op.heldFor); held {
+		op.TokenWait = g.env.Mono - op.since - op.Waited
+	}
+	if !awaits {
+		return false, nil
+	}
+	g.awaitFloor(r, past[r])
+	if g.homebound(&op.Token) { // it has read where the floor is a little further
+		g.queryCut(op)
+		return false, errUncovered
+	}
+	hearing, silent := g.hearingOf(past, g.env.Floor())
+	switch {
+	case hearing == nodeview.Unheard:
+		return true, g.cutOffFrom(silent)
+	case g.env.Tuning.CutGrace != 0, hearing == nodeview.Heard && (op.lacksID() || g.isFar(op)):
+		// It goes by its replica's floor. And once it has its version, no wait can make it undo a later write.
+		return false, nil
+	case hearing == nodeview.Heard:
+		op.deadline, err = max(op.deadline, g.env.Mono+g.writeWait(op)), g.notArrived(r)
+	default:
+		err = g.cutOffFrom(silent)
+	}
+	return g.env.WaitsInVain(r, past[r], g.env.Mono-op.since, hearing), err
+}
+
+// checkStranding turns away the read of a session that left a region just before that fell silent,
+// with a past beyond the floor. Its shard may have that past, but it would take on a time of this
+// region, and could then write nowhere. One that has a late time already cannot go back in any case.
+// One that has called here before may live here, and have that past from a far call.
+func (g *Gateway) checkStranding(t *token.Token) error {
+	if g.unheard&t.Visited == 0 || t.Visited&(1<<g.home) != 0 {
+		return nil
+	}
+	past, floor := t.Past(), g.env.Floor()
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if g.unheard&t.Visited&(1<<r) == 0 || past[r] <= floor[r] || past[g.home] > g.env.Cut[r] {
+			continue
+		}
+		if past[r] <= floor[r]+nodeview.MaxHold && past[r] > g.local.Horizon(r) {
+			return g.cutOffFrom(r)
+		}
+	}
+	return nil
+}
+
+// isFar reports whether a write's keys are kept in other regions.
+func (g *Gateway) isFar(op *Op) bool {
+	return g.env.Scopes != nil && len(op.Keys) > 0 && !g.env.Scopes.Of(op.Keys[0]).Has(g.home)
+}
+
+func (g *Gateway) awaitFloor(r stamp.Region, t stamp.Time) {
+	if g.awaited[r] == 0 || t < g.awaited[r] {
+		g.awaited[r] = t
+	}
+}
+
+// takeArrivals reports whether a write that waits may now begin.
+func (g *Gateway) takeArrivals() (some bool) {
+	for r, t := range &g.awaited {
+		if t != 0 && t <= g.env.Floor()[r] {
+			g.awaited[r], some = 0, true
+		}
+	}
+	return some
+}
+
+func (g *Gateway) notArrived(r stamp.Region) error { return notArrivedError(g.regionName(r)) }
+
+// notArrivedError names a region, and is as cheap to make as a cutOffError.
+type notArrivedError string
+
+func (e notArrivedError) Error() string {
+	return fmt.Sprintf("%v the token needs writes from region %s, which have not arrived; nothing was written", ErrTryAgain, string(e))
+}
+
+func (notArrivedError) Unwrap() error { return ErrTryAgain }

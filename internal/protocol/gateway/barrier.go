@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+// A Sync raises its token to cover every write that some regions had acknowledged when it began.
+// It asks one aggregator of each, which polls that region's shards; see gathering.go.
+//
+// No clock is used. An acknowledged write is on two replicas, so the one that is asked has it
+// once a peer has reported. And its past was under a floor when it was logged, so a cut cannot
+// leave the token waiting for another region.
+//
+// A read leaves no trace for a poll, and nor does a write in another region. Whoever needs those
+// covered makes a Pin: a write that changes no value, and depends on its token's past.
+
+// cookieSilence is how long a region may be silent before browsers stop waiting for it.
+// Their cookies keep a token for as long.
+const cookieSilence = 60 * stamp.Second
+
+// Mark returns this region's mark.
+func (g *Gateway) Mark() (token.Mark, error) {
+	return token.Mark{Cluster: g.env.Map.Cluster, Regions: 1 << g.home, Era: g.env.UnbrokenSince()}, g.Admit(new(token.Token))
+}
+
+// keyless reports whether the Op is about its token alone.
+func (op *Op) keyless() bool { return op.Kind == Sync || op.Kind == Pin || op.Kind == Stamp }
+
+func (g *Gateway) startKeyless(op *Op) {
+	switch {
+	case op.dropped != nil: // only a replica can judge those, and any will do
+		g.requestFor(&op.Token, nil, &op.request)
+		op.request.Dropped, op.parts = op.dropped, append(op.parts, part{})
+		g.startRound(op, wire.Peek)
+	case op.Kind == Stamp:
+		g.issueStamp(op)
+	default:
+		g.startSync(op)
+	}
+}
+
+func (g *Gateway) endKeylessRound(op *Op) {
+	switch {
+	case op.request.Verb != wire.Barrier:
+		op.dropped, op.request.Dropped, op.parts, op.answeredIn = nil, nil, op.parts[:0], 0
+		g.startKeyless(op)
+	case g.missedNewRegion(op):
+		g.refuse(op, errNoRegion)
+	default:
+		op.Token.Saw(&op.past, op.now)
+		g.endSync(op)
+	}
+}
+
+// missedNewRegion reports whether a Sync of every region has met one that this node did not know of.
+func (g *Gateway) missedNewRegion(op *Op) bool {
+	for r, at := range op.past {
+		if at != 0 && (op.answeredIn|g.env.Retired)&(1<<r) == 0 {
+			return op.Marks.RegionsOf(0) != 0
+		}
+	}
+	return false
+}
+
+func (g *Gateway) startSync(op *Op) {
+	var regions uint8
+	for _, m := range op.Marks {
+		named, err := g.regionsOf(m)
+		if err != nil {
+			g.finish(op, err)
+			return
+		}
+		regions |= named
+	}
+	if op.era = g.env.UnbrokenSince(); regions == 0 {
+		g.endSync(op)
+		return
+	}
+	g.requestFor(&op.Token, nil, new(wire.Request))
+	for r := range stamp.Region(stamp.MaxRegions) {
+		switch {
+		case regions&(1<<r) == 0:
+		case r == g.home:
+			op.parts = append(op.parts, part{})
+		default:
+			op.parts = append(op.parts, part{far: farRoute{regions: [2]stamp.Region{r}, count: 1}})
+		}
+	}
+	g.startRound(op, wire.Barrier)
+}
+
+// regionsOf returns the regions to poll for a mark, or why that would be in vain.
+func (g *Gateway) regionsOf(m token.Mark) (regions uint8, _ error) {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		live := g.env.Map.Live(r)
+		switch {
+		case m.Regions&(1<<r) == 0, m.Cluster == 0 && !live:
+		case g.env.Map.Regions[r] == nil:
+			return 0, errNoRegion
+		case !live:
+			return 0, lostBecause("its mark names region %s, which was retired", g.regionName(r))
+		case r != g.home && g.listen(r) == nodeview.Unheard:
+			if !m.Cookie || g.env.Now-g.env.Cut[r] < cookieSilence {
+				return 0, g.cutOffFrom(r)
+			}
+		case r != g.home && g.far.ops >= maxInFlight/4:
+			return 0, errFarBusy
+		default:
+			regions |= 1 << r
+		}
+	}
+	return regions, nil
+}
+
+// endSync refuses a mark of an earlier era, since no poll can find a write that was destroyed.
+func (g *Gateway) endSync(op *Op) {
+	switch {
+	case slices.ContainsFunc(op.Marks, func(m token.Mark) bool { return m.Cluster != 0 && m.Era < op.era }):
+		g.finish(op, lostBecause("its mark is from before the data loss or restart from disks of %s", replica.Date(op.era)))
+	case slices.ContainsFunc(op.Marks, func(m token.Mark) bool { return m.Era > op.era }):
+		g.refuse(op, errOtherHistory)
+	case op.Kind == Pin:
+		g.writePin(op)
+	default:
+		g.finish(op, nil)
+	}
+}
+
+// writePin turns the Op into the delete of a key that nobody reads. Each node has its own, so
+// that pins spread over the shards.
+func (g *Gateway) writePin(op *Op) {
+	op.Kind, op.Keys = Del, append(op.Keys[:0], fmt.Appendf(nil, "%spin%d", keyspace.ReservedPrefix, g.env.Self))
+	op.ID, op.sentNow = g.chosenIDs.next(g.env.Now), op.Token.Now
+	op.deadline = g.env.Mono + g.writeWait(op)
+	op.beginAgain(nil)
+	g.begin(op)
+	g.noteWaiting(op)
+}
+
+// unpolled is the refusal of a Sync that has run out of time.
+func (g *Gateway) unpolled(op *Op) error {
+	r := g.home
+	if i := slices.IndexFunc(op.parts, func(p part) bool { return !p.done && p.isFar() }); i >= 0 {
+		r = op.parts[i].far.regions[0]
+	}
+	return fmt.Errorf("%w; it waited for every shard of region %s to answer", errReadLate, g.regionName(r))
+}

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// An Op's cursor stays below 2^53, since some clients keep it in a float. From the top, it
+// has the shard's low bits, the shard's other bits, and a replica's cursor.
+const (
+	positionBits, highShardBits, lowShardBits = 37, 3, 13
+
+	_ = 1<<positionBits - table.Cursors // fails to compile if a replica's cursor does not fit
+)
+
+// ScanShard returns the shard that a cursor is in.
+func ScanShard(cursor uint64) keyspace.Shard {
+	high := cursor >> positionBits % (1 << highShardBits)
+	return keyspace.Shard(high<<lowShardBits | cursor>>(positionBits+highShardBits))
+}
+
+func isCursor(n uint64) bool { return n < 1<<(positionBits+highShardBits+lowShardBits) }
+
+func scanPosition(cursor uint64) uint64 { return cursor % (1 << positionBits) }
+
+// ScanCursor returns an Op's cursor for a position within a shard.
+func ScanCursor(shard keyspace.Shard, position uint64) uint64 {
+	high, low := uint64(shard)>>lowShardBits, uint64(shard)%(1<<lowShardBits)
+	return (low<<highShardBits|high)<<positionBits | position
+}

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// A far call may give its session a time that the scope's other regions have yet to report.
+// If a cut or a death came first, the floor here would stay short of it, and the session could
+// write no key. So the answer waits for the floor. If the region falls silent instead, the call
+// is refused, which leaves the session as it was, and its retry goes to another of the scope's.
+
+// farAnswer is an Op that has succeeded, and has given up its slot.
+type farAnswer struct {
+	op *Op
+	// due is when it is answered whatever the floor is.
+	due stamp.Time
+}
+
+// holdsAnswer reports whether it has kept an Op that has succeeded, to deliver it later.
+func (g *Gateway) holdsAnswer(op *Op) bool {
+	if _, awaits := g.answerAwaits(op); !awaits {
+		return false
+	}
+	g.far.answers = append(g.far.answers, farAnswer{op, min(g.env.Mono+nodeview.MaxHold, op.since+FarLimit)})
+	return true
+}
+
+// answerAwaits returns a region that has answered an Op with a time beyond its held floor.
+// A floor that is further behind than an answer may wait does not count.
+func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
+	past, floor := op.Token.Past(), g.env.Floor()
+	for r := range past {
+		if op.answeredIn&g.env.Hold.Regions&(1<<r) == 0 || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
+			past[r] = 0
+		}
+	}
+	return g.env.Awaits(&past, g.local.Horizon)
+}
+
+func (g *Gateway) releaseAnswers() {
+	g.far.answers = slices.DeleteFunc(g.far.answers, func(a farAnswer) bool {
+		switch r, awaits := g.answerAwaits(a.op); {
+		case awaits && g.unheard&(1<<r) != 0:
+			g.withdrawAnswer(a.op, r)
+		case awaits && g.env.Mono < a.due:
+			return false
+		}
+		g.deliver(a.op)
+		return true
+	})
+}
+
+// withdrawAnswer refuses an Op after all, as if its far parts had got no answer.
+func (g *Gateway) withdrawAnswer(op *Op, silent stamp.Region) {
+	g.counts.Refusals++
+	for i := range op.parts {
+		op.parts[i].done = !op.parts[i].isFar()
+	}
+	op.Err = fmt.Errorf("%w region %s, which keeps the key, fell silent as it answered", ErrTryAgain, g.regionName(silent))
+	if op.MayHaveWritten() {
+		op.Err = fmt.Errorf("%w; the write may have taken effect, so send it again with the same token and ID", op.Err)
+	}
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// A write without an ID that got no answer may take effect at any later time: a delayed one and a
+// new one can bring the same bytes at the same moment. But where the node can see that a write has
+// waited, it keeps that from undoing what was written meanwhile.
+
+var errOvertaken = fmt.Errorf("%w a key was written while this write waited; nothing was written", ErrTryAgain)
+
+// Overtaken reports whether a write was refused since its key was written while it waited.
+func (op *Op) Overtaken() bool { return errors.Is(op.Err, errOvertaken) }
+
+// lateVerdict is what becomes of a write after its first round.
+type lateVerdict uint8
+
+const (
+	// goOn makes the write, with the date of its arrival if it is late; see late.go.
+	goOn lateVerdict = iota
+	// giveWay has it wait for a write that hides it; see stall.go.
+	giveWay
+	turnDown
+)
+
+// judgeLate weighs what a round has found against every wait that the Op is known to have had.
+func (g *Gateway) judgeLate(op *Op) lateVerdict {
+	if g.overtaken(op) {
+		return turnDown
+	}
+	var clashes, undoesTTL bool
+	if y := op.yielding; y != nil {
+		clashes = slices.ContainsFunc(op.Results, func(r Result) bool {
+			return op.anothersSince(&r, y.after) && !g.hides(op, r.outline)
+		})
+		// A write of one key that is hidden undoes no change of TTL.
+		undoesTTL = (len(op.Keys) > 1 || !g.hides(op, op.Results[0].outline)) && op.retimedSince(y.after, nil)
+	} else if s, arrived := g.stallOf(op); s != nil {
+		since, liesBelow := arrived+leastPatience+s.toClock, g.datedByArrival(op)
+		clashes = slices.ContainsFunc(op.Results, func(r Result) bool {
+			return (!liesBelow || !op.mayLieBelow(r.deleted)) && op.anothersSince(&r, since) && !g.gaveSinceStall(r.Version)
+		})
+		undoesTTL = op.retimedSince(since, g.gaveSinceStall)
+	}
+	switch {
+	case clashes:
+		return giveWay
+	case undoesTTL:
+		return turnDown
+	}
+	return goOn
+}
+
+// mayLieBelow reports whether a write can be put just before another that was acknowledged. A
+// delete has told its client what the key held, so no value can be put before it.
+func (op *Op) mayLieBelow(isDelete bool) bool { return !isDelete || op.Kind == Del }
+
+// holdLate acts on any verdict but goOn.
+func (g *Gateway) holdLate(op *Op, verdict lateVerdict) {
+	switch {
+	case verdict == turnDown:
+		g.refuse(op, errOvertaken)
+	case op.Kind == Del && op.heedsMarks():
+		if op.mustYield = true; len(op.marks) == 0 || g.resolveMarks(op) {
+			g.endRead(op)
+		}
+	default:
+		g.yield(op)
+	}
+}
+
+// overtaken reports whether the first round of a plain write has found one that was made while
+// it waited. That may be its own client's, which has given up on it.
+func (g *Gateway) overtaken(op *Op) bool {
+	came, toClock := op.since+op.Waited, g.env.Now-g.env.Mono
+	if op.Queued != 0 && slices.ContainsFunc(op.Results, func(r Result) bool { return op.anothersSince(&r, came-op.Queued+toClock) }) {
+		return true
+	}
+	if op.Queued != 0 && op.retimedSince(came-op.Queued+toClock, nil) {
+		return true
+	}
+	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
+		return r.Version.Time > max(op.Gap.After, g.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before && !op.owns(r.Version.Time)
+	})
+}
+
+// guardedSince returns a time before all those from which another's write may count against the Op.
+func (g *Gateway) guardedSince(op *Op) stamp.Time {
+	came := op.since + op.Waited
+	since := min(came-op.Queued, g.pauses.before(came-op.Gap.Ago), g.env.Mono-g.waited(op))
+	return since + g.env.Now - g.env.Mono - leastPatience
+}
+
+// anothersSince reports whether a key was written after a time, and not by the Op's connection.
+func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
+	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !op.owns(r.Version.Time)
+}
+
+// retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
+// undoes none: the key is gone in either order. Excused, unless nil, tells which do not count.
+func (op *Op) retimedSince(since stamp.Time, excused func(stamp.Version) bool) bool {
+	return op.Kind != Del && slices.ContainsFunc(op.Results, func(r Result) bool {
+		return op.anothersSince(&Result{Version: r.retimed}, since) && (excused == nil || !excused(r.retimed))
+	})
+}

@@ -1,0 +1,20 @@
+package gateway
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// startRetain renews the retention lease of every shard. The writes depend on nothing, and
+// the session takes nothing from them.
+func (g *Gateway) startRetain(op *Op) {
+	op.keys = append(op.keys, replica.LeaseKey)
+	for shard := range g.shardsInUse {
+		op.parts = append(op.parts, part{shard: shard, end: 1})
+	}
+	op.request = wire.Request{Era: g.env.Era, Now: g.env.Now, Record: mvcc.Record{Version: stamp.Version{Time: g.env.Now}}}
+	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
+	g.startRound(op, wire.Write)
+}

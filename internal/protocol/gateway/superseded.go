@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A message's write may lie below one in its session's past, and any write with an ID below
+// a plain one just ahead of it on its connection. An acknowledgement would then promise a value
+// that will never be read. So such a write first reads its keys' versions, and only a committed
+// write of those keys counts against it.
+
+var errSuperseded = fmt.Errorf("%w a key has a write from after the message was sent; no value was changed now, though an earlier delivery may have", ErrStale)
+
+// standing is how a write compares with what its keys hold. That of several is the highest.
+type standing uint8
+
+const (
+	// repeated says that this write was made, or a later step of its message.
+	repeated standing = iota
+	// open says that it wins, or loses to a concurrent write.
+	open
+	superseded
+)
+
+// readsVersions reports whether a write begins with such a read.
+func (op *Op) readsVersions() bool {
+	return op.FixedVersion || op.ID.Time != 0 && op.Kind != Fill && op.version.Time <= op.Follows
+}
+
+func (g *Gateway) readVersions(op *Op) {
+	req := &op.request
+	req.Versions, req.Against, req.MaxValue = true, op.version, 1
+	req.OfMessage = op.FixedVersion
+	g.startRound(op, wire.Fresh)
+}
+
+// standing judges the write by the version that one of its keys has.
+func (op *Op) standing(found stamp.Version) standing {
+	own := op.version
+	made := found == own || mvcc.OfLaterStep(found, own)
+	known := op.sentNow >= own.Time
+	switch {
+	case found.Less(own):
+		return open
+	case !op.FixedVersion:
+		if found != own && found.Time <= op.Follows {
+			return superseded
+		}
+		return open
+	case made:
+		return repeated
+	case found.Time > own.Time && !known:
+		return open
+	}
+	return superseded // or by a write of the same time, which a hash has put first
+}
+
+// settleByVersions reports whether what the read found has ended the Op.
+func (g *Gateway) settleByVersions(op *Op) (ended bool) {
+	worst := repeated
+	for i := range op.Results {
+		worst = max(worst, op.standing(op.Results[i].Version))
+	}
+	if worst == open {
+		return false
+	}
+	op.Token.Saw(&op.past, op.now)
+	switch {
+	case worst == repeated: // another copy would count as a new write against later fills
+		g.finish(op, nil)
+	case !op.FixedVersion:
+		g.finish(op, g.badID("ID is older than a plain write ahead of it on this connection"))
+	case op.Kind == Del || op.Revision != 0:
+		// It still tells that the row has changed. It is logged behind the write that beats it.
+		op.verdict = errSuperseded
+		return false
+	default:
+		g.finish(op, errSuperseded)
+	}
+	return true
+}
