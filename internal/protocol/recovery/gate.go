@@ -71,8 +71,8 @@ func (g *Gate) Check(req *wire.Request) Verdict {
 // LimitSnapshot lowers how far a snapshot at cut claims to hold, so that no client joins
 // it with one that shows what this shard lacks.
 func (g *Gate) LimitSnapshot(cut, until *stamp.Vector) {
-	g.StopBeforeLosses(cut, until)
-	g.StopBeforeDoubts(cut, until)
+	g.stopBeforeLosses(cut, until)
+	g.stopBeforeDoubts(cut, until)
 }
 
 // liveRemotes yields the other regions that hold the shard.

@@ -31,7 +31,7 @@ func (g *Gate) lost(req *wire.Request) bool {
 		return true
 	}
 	// A gap may have lifted a snapshot's view past a final time.
-	return g.view.Exceeded(tokenCut(req)) || req.Verb == wire.Write && g.ledger.Restarts.Destroyed.MayPrecede(req)
+	return g.view.Exceeded(TokenCut(req)) || req.Verb == wire.Write && g.ledger.Restarts.Destroyed.MayPrecede(req)
 }
 
 // lostInFormerScope reports whether the token may have seen a lost write in a shard that one of
@@ -47,7 +47,7 @@ func (g *Gate) lostInFormerScope(req *wire.Request) bool {
 		}
 		// New sessions get the node's era, even if that has yet to reach the loss.
 		older := req.Era < min(loss.At, g.view.Era) && req.Cut != (stamp.Vector{})
-		refused := loss.Refuses(*tokenCut(req)) || loss.Refuses(req.Before) || slices.ContainsFunc(req.Dropped, loss.Refuses)
+		refused := loss.Refuses(*TokenCut(req)) || loss.Refuses(req.Before) || slices.ContainsFunc(req.Dropped, loss.Refuses)
 		if older || refused || req.Visited&uint8(loss.Gone) != 0 {
 			return true
 		}
@@ -95,7 +95,7 @@ func (g *Gate) inLoss(req *wire.Request, r stamp.Region) bool {
 	if req.Era < loss.Hides && req.Cut != (stamp.Vector{}) {
 		return true
 	}
-	t := TokenTime(req, r)
+	t := tokenTime(req, r)
 	if loss.Until != 0 {
 		window := stamp.Intervals{{From: loss.Recovered, To: loss.Until}}
 		// A token keeps its times apart across one restart. After another, none speaks for it.
@@ -118,7 +118,7 @@ func narrowed(loss *wire.Loss) topology.NarrowLoss {
 
 // mayHaveSeen is inLoss, for a session of an earlier era.
 func mayHaveSeen(req *wire.Request, r stamp.Region, loss topology.NarrowLoss) bool {
-	t := TokenTime(req, r)
+	t := tokenTime(req, r)
 	if req.Restart >= loss.End && t > loss.At {
 		// Nothing depends on the destroyed writes, so a token that has heard of a restart
 		// since then had seen them by that restart, or never. Its later times are new.
@@ -141,9 +141,9 @@ func (g *Gate) MayBeReplaced(record *mvcc.Record) bool {
 	return mvcc.Predates(record, g.LastLoss())
 }
 
-// StopBeforeLosses keeps a snapshot at cut from claiming to hold beyond a recovered
+// stopBeforeLosses keeps a snapshot at cut from claiming to hold beyond a recovered
 // watermark that it has not passed.
-func (g *Gate) StopBeforeLosses(cut, until *stamp.Vector) {
+func (g *Gate) stopBeforeLosses(cut, until *stamp.Vector) {
 	for r := range topology.RegionsIn(g.lossy) {
 		if recovered := g.Loss(r).Recovered; cut[r] <= recovered {
 			until[r] = min(until[r], recovered)

@@ -102,7 +102,7 @@ func hasTimeIn(req *wire.Request, r stamp.Region, times stamp.Intervals) bool {
 			return true
 		}
 	}
-	return times.Has(TokenTime(req, r)) || times.Has(req.Before[r])
+	return times.Has(tokenTime(req, r)) || times.Has(req.Before[r])
 }
 
 // doubted reports whether the token may be of a history that the replica lacks.
@@ -162,16 +162,16 @@ func (g *Gate) namesUnheardTime(cut *stamp.Vector) bool {
 	return false
 }
 
-// tokenCut returns the token's own times, which no floor has raised.
-func tokenCut(req *wire.Request) *stamp.Vector {
+// TokenCut returns the token's own times, which no floor has raised.
+func TokenCut(req *wire.Request) *stamp.Vector {
 	if req.Verb == wire.Snapshot {
 		return &req.TokenCut
 	}
 	return &req.Cut
 }
 
-// TokenTime returns the token's own time for region r.
-func TokenTime(req *wire.Request, r stamp.Region) stamp.Time { return tokenCut(req)[r] }
+// tokenTime returns the token's own time for region r.
+func tokenTime(req *wire.Request, r stamp.Region) stamp.Time { return TokenCut(req)[r] }
 
 // doubtsView reports whether a snapshot's other parts may show a history of region r that
 // this shard lacks. They can if they are read in another region, which holds no replica of it.
@@ -179,8 +179,8 @@ func (g *Gate) doubtsView(req *wire.Request, r stamp.Region) bool {
 	return g.regions != topology.Everywhere && req.Verb == wire.Snapshot && g.refused[r].Has(req.Cut[r])
 }
 
-// StopBeforeDoubts keeps a client from joining a part to any such.
-func (g *Gate) StopBeforeDoubts(view, until *stamp.Vector) {
+// stopBeforeDoubts keeps a client from joining a part to any such.
+func (g *Gate) stopBeforeDoubts(view, until *stamp.Vector) {
 	if g.regions == topology.Everywhere {
 		return
 	}

@@ -138,7 +138,7 @@ func (s *Replica) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
 // deletesValue reports whether req deletes a key that is stored, which always works.
 func (s *Replica) deletesValue(req *wire.Request) bool {
 	key := req.Keys[0]
-	held, _ := s.findHeld(keyspace.Hash(key), key, &mvcc.Everything)
+	held, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
 	return req.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -18,9 +19,27 @@ func coordinateAt(s *Replica, now stamp.Time) *mvcc.Entry {
 }
 
 func showsAtOnce(s *Replica, e *mvcc.Entry, req *wire.Request) bool {
-	var rd Reading
-	s.expose(e, req, &rd)
-	return s.showsSecure(&rd)
+	return s.secure(showEntry(s, e, req).Shown)
+}
+
+// oneEntry is a store that shows the same entry at any view.
+type oneEntry struct {
+	readrule.Versions
+	entry *mvcc.Entry
+}
+
+func (o oneEntry) Find(uint64, []byte, *mvcc.View) (mvcc.Record, *mvcc.Entry) {
+	return o.entry.Record, o.entry
+}
+
+// showEntry returns a read that has found e, whatever the watermark.
+func showEntry(s *Replica, e *mvcc.Entry, req *wire.Request) *Reading {
+	rd := new(Reading)
+	s.standingFor(req, &rd.standing)
+	rd.standing.Watermark.Merge(&req.Cut)
+	rd.Open(&rd.standing, oneEntry{&s.held, e}, (*owner)(s), req)
+	rd.Show(e.Hash, e.Key)
+	return rd
 }
 
 // The peer that acknowledged it has sent it back, and the acknowledgement is still on its way.

@@ -12,7 +12,7 @@ import (
 func (s *Replica) fetch(req *wire.Request) *wire.Reply {
 	reply, view := s.newReply(req.ID, wire.OK), mvcc.View{At: req.Cut}
 	for _, key := range req.Keys {
-		record, _ := s.findHeld(keyspace.Hash(key), key, &view)
+		record, _ := s.held.Find(keyspace.Hash(key), key, &view)
 		value := wire.Value{Found: true, Bytes: record.Value, Packed: record.Packed, Version: record.Version}
 		if record.Flags&mvcc.Dead != 0 || value.Size() > req.MaxValue {
 			value = wire.Value{Version: record.Version}

@@ -25,7 +25,7 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 		if keyspace.Reserved(key) {
 			return
 		}
-		record, _ := s.findHeld(hash, key, view)
+		record, _ := s.held.Find(hash, key, view)
 		// A commit record may set or delete a key that is marked.
 		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})

@@ -148,8 +148,7 @@ func TestAReaderIsLiftedOnlyToATimeThatWasServed(t *testing.T) {
 		s.gate.RefuseTimes(s.home, stamp.Intervals{{From: start - outage, To: start}})
 		e := remoteEntry(start, 0, 0)
 		e.Deps[s.home] = dep
-		var reply wire.Reply
-		if s.dependOn(e, &mvcc.View{At: stamp.Vector{start - outage/4, start}}, &reply); reply.Past[s.home] != want {
+		if reply := showEntry(s, e, &wire.Request{Verb: wire.Snapshot, Cut: stamp.Vector{start - outage/4, start}}).Reply; reply.Past[s.home] != want {
 			t.Errorf("a dependency on %d gives %d, want %d", dep-start, reply.Past[s.home]-start, want-start)
 		}
 	}
@@ -209,8 +208,7 @@ func TestAReaderIsLiftedOutOfAnotherGroupsOutage(t *testing.T) {
 		s.env.Uptime.Intervals = stamp.Intervals{{From: 1, To: start - outage}, {From: start, To: start + 1}}
 		e := remoteEntry(start, 0, 0)
 		e.Deps[s.home] = dep
-		var reply wire.Reply
-		if s.dependOn(e, &mvcc.View{At: stamp.Vector{start, start}}, &reply); reply.Past[s.home] != want {
+		if reply := showEntry(s, e, &wire.Request{Verb: wire.Snapshot, Cut: stamp.Vector{start, start}}).Reply; reply.Past[s.home] != want {
 			t.Errorf("a dependency on %d gives %d, want %d", dep-start, reply.Past[s.home]-start, want-start)
 		}
 	}

@@ -39,9 +39,9 @@ func (s *Replica) mayRepeat(req *wire.Request, target stamp.Version) (ok, replac
 		return true, false // whatever has replaced it has not settled here
 	}
 	hash := keyspace.Hash(key)
-	top, _ := s.findHeld(hash, key, &mvcc.Everything)
+	top, _ := s.held.Find(hash, key, &mvcc.Everything)
 	if top.Version.Less(target) && s.store.RecallAbove(hash, key, target) {
-		top, _ = s.findHeld(hash, key, &mvcc.Everything)
+		top, _ = s.held.Find(hash, key, &mvcc.Everything)
 	}
 	if target.Less(top.Version) {
 		replaced = s.tooOld(top.Version.Time)
@@ -60,7 +60,7 @@ func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 	record, e := s.findAsRead(req)
 	if record.Version.Less(req.Record.Version) {
 		// The read found it in a commit record, and it may have been applied since.
-		record, e = s.findHeld(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
+		record, e = s.held.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
 	}
 	if record.Version != req.Record.Version || record.Flags&mvcc.Dead != 0 {
 		return mvcc.Record{}, false
@@ -75,5 +75,5 @@ func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 func (s *Replica) findAsRead(req *wire.Request) (mvcc.Record, *mvcc.Entry) {
 	view := mvcc.View{At: req.Cut}
 	view.At.Merge(&s.store.Horizon)
-	return s.findHeld(keyspace.Hash(req.Keys[0]), req.Keys[0], &view)
+	return s.held.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &view)
 }

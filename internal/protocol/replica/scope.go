@@ -7,7 +7,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // What differs in a shard that only some regions hold; see topology.RegionSet.
@@ -61,17 +60,6 @@ func (s *Replica) horizonStep() stamp.Time {
 		return step
 	}
 	return farSteps * step
-}
-
-// servedTimes returns a time at which region r served a moment ago, and a later one, for
-// servedFrom. The shard's own horizon is too far behind for that. They stay within the view
-// if they can, or the parts of a snapshot that a client joins would seldom agree.
-func (s *Replica) servedTimes(r stamp.Region, view *mvcc.View) (served, later stamp.Time) {
-	served, later = s.env.horizon[r], s.env.Floor()[r]
-	if view.Guessed&(1<<r) != 0 {
-		return served, later
-	}
-	return min(served, view.At[r]), min(later, view.At[r])
 }
 
 // misplaced reports whether a request has a key that is fenced, or that is another

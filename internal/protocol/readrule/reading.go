@@ -1,0 +1,180 @@
+package readrule
+
+import (
+	"cmp"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Reading is one read in progress: Open, then Show and Add for each key, then Close.
+// It is used again for the next, so that a read allocates nothing.
+type Reading struct {
+	Reply wire.Reply
+	// View and Now are what the keys are read at, once the watermark covers Need.
+	View mvcc.View
+	Now  stamp.Time
+	Need stamp.Vector
+	// Shown is how far into the group's logs the reply reaches. It may not leave until that is secure.
+	Shown wire.Positions
+
+	st    *Standing
+	keys  Versions
+	owner Owner
+	req   *wire.Request
+	key   Key
+	bytes int
+	// early says that the reply shows an entry which it may not show yet.
+	early bool
+}
+
+// Key is what a read has found of one key.
+type Key struct {
+	Record mvcc.Record
+	// Entry is nil if the record has settled.
+	Entry *mvcc.Entry
+	Value wire.Value
+}
+
+// Opening says how a read goes on.
+type Opening uint8
+
+// The Openings.
+const (
+	// Open means that the view may be read.
+	Open Opening = iota
+	// Wait means that the replica must first come as far as Need.
+	Wait
+	// Raise means that a snapshot must take a later view, which the reply has.
+	Raise
+)
+
+// Begin starts a reply with no values.
+func (rd *Reading) Begin(id uint64, outcome wire.Outcome) *wire.Reply {
+	rd.Reply = wire.Reply{ID: id, Outcome: outcome, Values: rd.Reply.Values[:0]}
+	return &rd.Reply
+}
+
+// Open picks the view for a token that recovery has let pass.
+func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Request) Opening {
+	rd.st, rd.keys, rd.owner, rd.req, rd.bytes, rd.early = st, keys, owner, req, 0, false
+	rd.Shown, rd.Need = st.Unvetted, Needs(&st.Gap, &req.Cut)
+	if st.liftsPastCut(&req.Cut) {
+		return Wait
+	}
+	if req.Verb == wire.Snapshot {
+		rd.View, rd.Now = mvcc.View{At: req.Cut, Guessed: req.Guessed}, req.Now
+		if !req.Cut.Covers(&rd.Need) || !req.Cut.Covers(&st.Horizon) || st.Seals.Exceeded(&req.Cut) {
+			rd.Begin(req.ID, wire.Raise).Past = st.Floor
+			rd.Reply.Past.Merge(&rd.Need)
+			return Raise
+		}
+	} else {
+		rd.View, rd.Now = mvcc.View{At: rd.Need}, max(req.Now, st.Now)
+		rd.View.At.Merge(&st.Floor)
+	}
+	if req.Verb == wire.Read && st.holdsOwn(req) {
+		rd.Need[st.Home] = req.Own.Before
+	}
+	if !st.Watermark.Covers(&rd.Need) {
+		return Wait
+	}
+	if req.Verb >= wire.Fresh {
+		rd.View.At[st.Home] = stamp.Never
+		rd.View.Fresh, rd.View.Region = true, st.Home
+	}
+	reply := rd.Begin(req.ID, wire.OK)
+	if req.Verb == wire.Snapshot {
+		reply.Until = st.Watermark
+		if st.Gap.Open() {
+			reply.Until = req.Cut
+		}
+	}
+	return Open
+}
+
+// Show finds a key, and adds to the reply all that follows from showing it but its value.
+// The result is good until the next call.
+func (rd *Reading) Show(hash uint64, key []byte) *Key {
+	k, reply := &rd.key, &rd.Reply
+	k.Record, k.Entry = rd.keys.Find(hash, key, &rd.View)
+	rd.dependOnKey(hash, key)
+	if rd.req.Verb == wire.Snapshot {
+		rd.keys.KeepHidden(hash, key, &k.Record, &rd.View, &reply.Until)
+	}
+	if r := &k.Record; mvcc.Live(r, rd.Now) && !mvcc.Predates(r, rd.st.HidesBelow) {
+		k.Value = wire.Value{Found: true, Bytes: r.Value, Packed: r.Packed, Expires: r.Expires}
+	} else {
+		// A key that was seen to have expired never comes back.
+		k.Value, reply.Now = wire.Value{}, max(reply.Now, min(r.Expires, rd.Now))
+	}
+	marked := !rd.req.Blind && rd.showMarks(hash, key)
+	// A fresh read may show a write before the view has its past from other regions. So only
+	// a write of this region is sure to hide one that yields to it.
+	mayHide := k.Entry != nil && k.Entry.Origin == rd.st.Home
+	if marked || rd.req.Outlines && (mayHide || !rd.req.Blind) {
+		k.Value.Outline = rd.keys.OutlineOf(hash, key, k.Record, k.Entry, &rd.View)
+	}
+	if rd.req.ReadsThrough && k.Value.Found && mvcc.IsHint(&k.Record) {
+		if !rd.req.KeepsHints {
+			k.Value = wire.Value{Outline: k.Value.Outline}
+		}
+		k.Value.Hint = true
+	}
+	return k
+}
+
+// showMarks adds the marks of atomic writes that beat the version shown, and reports whether there are any.
+func (rd *Reading) showMarks(hash uint64, key []byte) (marked bool) {
+	reply := &rd.Reply
+	for _, mark := range rd.keys.Marks(hash, key, &rd.View, rd.key.Record.Version) {
+		if !mvcc.Predates(&mvcc.Record{Version: mark.Version}, rd.st.HidesBelow) {
+			reply.Marks, marked = append(reply.Marks, wire.KeyMark{Key: len(reply.Values), Mark: mark}), true
+		}
+	}
+	if marked && rd.req.Verb == wire.Snapshot {
+		reply.Until.Limit(&rd.View.At)
+	}
+	return marked
+}
+
+// Add puts the value of the key that was last shown in the reply. It reports false if that has grown too large.
+func (rd *Reading) Add(key []byte) bool {
+	value, reply := &rd.key.Value, &rd.Reply
+	bytes := value.Size()
+	if most := rd.req.MaxValue; most != 0 && bytes > most {
+		if _, commit := mvcc.MarkOfCommit(key); !commit {
+			value.Bytes, value.Packed, value.Withheld, bytes = nil, false, bytes, 0
+			value.Version = cmp.Or(value.Version, rd.key.Record.Version)
+		}
+	}
+	if rd.bytes += bytes; rd.bytes > keyspace.MaxReadBytes {
+		reply.Outcome, reply.Values = wire.TooLarge, reply.Values[:0]
+		return false
+	}
+	reply.Values = append(reply.Values, *value)
+	return true
+}
+
+// Close reports whether the reply is ready. If not, the read must be made again later.
+func (rd *Reading) Close() bool {
+	reply := &rd.Reply
+	if reply.Outcome == wire.TooLarge {
+		return true
+	}
+	if rd.req.Verb == wire.Snapshot && reply.Now > rd.Now {
+		// Its writer may have seen another key expire by then.
+		reply.Outcome, reply.Past, reply.Values = wire.Raise, stamp.Vector{}, reply.Values[:0]
+	}
+	return !rd.early
+}
+
+// Hash returns that of one of a request's keys.
+func Hash(req *wire.Request, key []byte) uint64 {
+	if req.Hash != 0 {
+		return req.Hash
+	}
+	return keyspace.Hash(key)
+}
