@@ -121,7 +121,7 @@ func (rd *Reading) passClaims(e *mvcc.Entry) {
 // and the earliest that will do leaves the session least to wait for elsewhere.
 func (st *Standing) servedFrom(r stamp.Region, t stamp.Time, view *mvcc.View) stamp.Time {
 	served, latest := st.Horizon[r], view.At[r]
-	if st.Scoped {
+	if st.Regions != topology.Everywhere {
 		served, latest = st.NodeHorizon[r], st.NodeFloor[r]
 		// They stay within the view if they can, or the parts of a snapshot that a client joins would seldom agree.
 		if view.Guessed&(1<<r) == 0 {

@@ -2,10 +2,11 @@
 // of a key that shows, and what the session then depends on.
 //
 // The rule needs only a replica's [Standing] and its store's [Versions], and changes neither.
-// So the replica applies the same steps as does anybody who can only look at it.
+// So the replica applies the same steps as does anybody who can only look at it, with [Read].
 package readrule
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -17,17 +18,26 @@ import (
 type Standing struct {
 	Home stamp.Region
 	Now  stamp.Time
+	// Serving says that the replica was active, had caught up and was current.
+	Serving bool
 	// Watermark is how far the replica has each region's writes, and Horizon how far they have settled.
 	Watermark, Horizon stamp.Vector
 	// Floor is how far a read looks when its token asks for less.
 	Floor stamp.Vector
 	Gap   wire.Gap
 	Seals wire.Seals
+
+	// Clearance tells the tokens that recovery has nothing against.
+	Clearance recovery.Clearance
+	// Undoubted are local times that no group of the region refuses.
+	Undoubted stamp.Interval
 	// HidesBelow is the time before which a lost write may have replaced any value, or zero.
 	HidesBelow stamp.Time
 
 	// Stamped has the stamp of the last committed entry in each of the group's logs, if that is still kept.
 	Stamped [topology.Replicas]stamp.Time
+	// Secure is how far the logs are on all three replicas, or on this one's disk.
+	Secure wire.Positions
 	// Every reply counts as showing the logs up to Unvetted.
 	Unvetted wire.Positions
 	// SyncsAlways says that a write's stamp must be on a disk too, before the write is shown.
@@ -35,9 +45,10 @@ type Standing struct {
 
 	// Floors are the last two that the horizon is yet to take, the later first.
 	Floors [2]stamp.Vector
-	// Scoped says that only some regions hold the shard. Its horizon is then far behind,
-	// so NodeHorizon and NodeFloor are set, from shards that all regions hold.
-	Scoped                 bool
+	// Regions hold the shard, by that Table of scopes. If not all do, its horizon is far behind,
+	// so NodeHorizon and NodeFloor are set, from shards that are everywhere.
+	Regions                topology.RegionSet
+	Table                  topology.ScopesVersion
 	NodeHorizon, NodeFloor stamp.Vector
 }
 

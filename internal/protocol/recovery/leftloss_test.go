@@ -35,7 +35,7 @@ func TestAPrefixRefusesEverySessionThatItsFormerShardsDid(t *testing.T) {
 			req.TokenCut[0] = 1 + upTo(era)
 			req.Cut[0], req.Before[0] = req.TokenCut[0]+upTo(2), upTo(req.TokenCut[0])
 			for i := range shards {
-				if g := shards[i]; g.inLoss(&req, 0) && !g.lostInFormerScope(&req) {
+				if g := shards[i]; g.inLoss(&req, 0) && !lostInFormerScope(g.view, &req) {
 					t.Fatalf("%+v lets %+v pass, which %+v refused", left, req, g.Loss(0))
 				}
 			}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -27,7 +28,7 @@ func (g *Gate) lost(req *wire.Request) bool {
 			return true
 		}
 	}
-	if g.doubtedForGood(req) || g.lostInFormerScope(req) {
+	if g.doubtedForGood(req) || lostInFormerScope(g.view, req) {
 		return true
 	}
 	// A gap may have lifted a snapshot's view past a final time.
@@ -36,23 +37,23 @@ func (g *Gate) lost(req *wire.Request) bool {
 
 // lostInFormerScope reports whether the token may have seen a lost write in a shard that one of
 // its keys has since left.
-func (g *Gate) lostInFormerScope(req *wire.Request) bool {
-	if g.view.Scopes == nil {
+func lostInFormerScope(view *nodeview.View, req *wire.Request) bool {
+	if view.Scopes == nil {
 		return false
 	}
-	for i := range g.view.Scopes.Losses {
-		loss := &g.view.Scopes.Losses[i]
+	for i := range view.Scopes.Losses {
+		loss := &view.Scopes.Losses[i]
 		if !slices.ContainsFunc(req.Keys, loss.Covers) {
 			continue
 		}
 		// New sessions get the node's era, even if that has yet to reach the loss.
-		older := req.Era < min(loss.At, g.view.Era) && req.Cut != (stamp.Vector{})
+		older := req.Era < min(loss.At, view.Era) && req.Cut != (stamp.Vector{})
 		refused := loss.Refuses(*TokenCut(req)) || loss.Refuses(req.Before) || slices.ContainsFunc(req.Dropped, loss.Refuses)
 		if older || refused || req.Visited&uint8(loss.Gone) != 0 {
 			return true
 		}
 		for r, narrow := range loss.Narrow {
-			if req.Era < min(narrow.At, g.view.Era) && mayHaveSeen(req, stamp.Region(r), narrow) {
+			if req.Era < min(narrow.At, view.Era) && mayHaveSeen(req, stamp.Region(r), narrow) {
 				return true
 			}
 		}

@@ -151,6 +151,18 @@ func (g *Gate) MayBeRefused(t stamp.Time) bool {
 	return g.refused[g.home].Has(t) || g.ledger.Uptime.Lacks(t)
 }
 
+// Undoubted returns the latest stretch of local times of which none MayBeRefused.
+func (g *Gate) Undoubted() stamp.Interval {
+	times := stamp.Interval{To: stamp.Never}
+	if up := g.ledger.Uptime.Intervals; len(up) > 0 {
+		times = up[len(up)-1]
+	}
+	if refused := g.refused[g.home]; len(refused) > 0 {
+		times.From = max(times.From, refused[len(refused)-1].To)
+	}
+	return times
+}
+
 // namesUnheardTime reports whether cut is past the watermark of a region that has yet
 // to say which times it refuses. Readers of a write would take that time on.
 func (g *Gate) namesUnheardTime(cut *stamp.Vector) bool {

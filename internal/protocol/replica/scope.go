@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -60,19 +57,6 @@ func (s *Replica) horizonStep() stamp.Time {
 		return step
 	}
 	return farSteps * step
-}
-
-// misplaced reports whether a request has a key that is fenced, or that is another
-// shard's. Its entry server has yet to hear of that. An atomic write that has committed
-// may always finish, since its marks keep the prefix from being found vacant.
-func (s *Replica) misplaced(req *wire.Request) bool {
-	table := s.env.Scopes
-	if table == nil || req.Verb == wire.Write && req.Step == wire.ApplyStep {
-		return false
-	}
-	return slices.ContainsFunc(req.Keys, func(key []byte) bool {
-		return !keyspace.Reserved(key) && (table.Of(key) != s.regions || table.Fences(key))
-	})
 }
 
 // HearScopes takes on a table if it is newer, and reports whether it was.

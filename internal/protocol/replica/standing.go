@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
-	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -21,24 +20,38 @@ type Reading struct {
 // to the replica. Calls may overlap, each with its own Reading. The reply is good until
 // that is used again, and its values until a store changes.
 func (s *Replica) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
-	if !s.Serving() || s.gate.Check(req) != recovery.Serve || s.misplaced(req) || s.leavesToPeer(&req.Cut) {
-		return nil
-	}
-	s.standingFor(req, &rd.standing)
-	// Looking at what has spilled fills buffers, and may bring it back.
-	if rd.Open(&rd.standing, &s.held, onlooker{(*owner)(s)}, req) != readrule.Open || s.spilled.MayShow(&rd.View.At) {
-		return nil
-	}
-	s.gate.LimitSnapshot(&req.Cut, &rd.Reply.Until)
-	for _, key := range req.Keys {
-		if rd.Show(readrule.Hash(req, key), key); !rd.Add(key) {
-			break
+	st := &rd.standing
+	s.standingFor(req, st)
+	s.addForOnlookers(st)
+	if !s.spilled.Empty() { // looking at what has spilled fills buffers, and may bring it back
+		view := s.needs(&req.Cut)
+		if view.Merge(&st.Floor); s.spilled.MayShow(&view) {
+			return nil
 		}
 	}
-	if !rd.Close() || !s.secure(rd.Shown) {
-		return nil
+	return readrule.Read(&s.env.View, st, &s.held, req, &rd.Reading)
+}
+
+// Standing sets st to how the replica stands now, for any later readrule.Read. Nothing
+// may be answered by it until the node's journal has been written.
+func (s *Replica) Standing(st *readrule.Standing) {
+	s.standingFor(new(wire.Request), st)
+	s.addForOnlookers(st)
+	for j := range st.Stamped {
+		st.Stamped[j] = s.local().logs[j].lastStamp()
 	}
-	return &rd.Reply
+}
+
+// addForOnlookers sets the parts of st that the replica's own reads know better.
+func (s *Replica) addForOnlookers(st *readrule.Standing) {
+	st.Serving, st.Undoubted, st.Table = s.Serving(), s.gate.Undoubted(), topology.ScopesVersion{}
+	if s.env.Scopes != nil {
+		st.Table = s.env.Scopes.Version
+	}
+	s.gate.Brief(&st.Clearance)
+	for j := range st.Secure {
+		st.Secure[j] = s.secureThrough(j)
+	}
 }
 
 // standingFor sets as much of st as a request needs.
@@ -46,7 +59,7 @@ func (s *Replica) standingFor(req *wire.Request, st *readrule.Standing) {
 	st.Home, st.Now, st.Watermark, st.Horizon = s.home, s.env.Now, s.watermark, s.store.Horizon
 	st.Floor, st.Floors, st.Gap, st.Seals = s.floor(), s.floors, s.gap, s.env.Seals
 	st.HidesBelow, st.Unvetted, st.SyncsAlways = s.gate.LastLoss(), s.exposure.unvetted, s.env.Syncs.Always
-	if st.Scoped = s.regions != topology.Everywhere; st.Scoped {
+	if st.Regions = s.regions; s.regions != topology.Everywhere {
 		st.NodeHorizon, st.NodeFloor = s.env.horizon, s.env.Floor()
 	}
 	if j := req.Own.Log - 1; j < topology.Replicas {
@@ -71,8 +84,3 @@ func (o *owner) CameByCopy(e *mvcc.Entry) bool {
 }
 
 func (o *owner) MayBeRefused(t stamp.Time) bool { return o.gate.MayBeRefused(t) }
-
-// onlooker is an owner that may change nothing.
-type onlooker struct{ *owner }
-
-func (onlooker) StandIn(*mvcc.Entry) *mvcc.Entry { return nil }

@@ -1,0 +1,76 @@
+package readrule
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Read answers a plain Read or Snapshot with no help from the replica, or returns nil if the
+// request must go there. The reply is good until rd is used again.
+//
+// The standing may be of any age, if it was taken before the call and the store has not been
+// cleared since. The store has every write under its watermark, so an old one only covers fewer
+// tokens. It is of no more use once the horizon has passed its floor.
+func Read(view *nodeview.View, st *Standing, keys Versions, req *wire.Request, rd *Reading) *wire.Reply {
+	plain := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && req.Load == nil && !req.Versions
+	if !plain || !st.Serving || !st.Clearance.Passes(view, req) || !st.holdsKeys(view.Scopes, req) {
+		return nil
+	}
+	if rd.Open(st, keys, (*onlooker)(rd), req) != Open {
+		return nil
+	}
+	if req.Verb == wire.Read {
+		rd.Now = max(rd.Now, view.Now)
+	}
+	for _, key := range req.Keys {
+		if keyspace.Reserved(key) {
+			return nil
+		}
+		if rd.Show(Hash(req, key), key); !rd.Add(key) {
+			return nil
+		}
+	}
+	if !rd.Close() || !st.Secure.Covers(rd.Shown) || !rd.View.At.Covers(keys.Settled()) {
+		return nil
+	}
+	return &rd.Reply
+}
+
+// holdsKeys reports whether the reader has the replica's table of scopes, and that gives it the keys.
+func (st *Standing) holdsKeys(table *topology.Scopes, req *wire.Request) bool {
+	if table == nil {
+		return st.Table == topology.ScopesVersion{}
+	}
+	return st.Table == table.Version && !Misplaced(table, st.Regions, req)
+}
+
+// Misplaced reports whether a request has a key that is fenced, or that is another
+// shard's. Its entry server has yet to hear of that. An atomic write that has committed
+// may always finish, since its marks keep the prefix from being found vacant.
+func Misplaced(table *topology.Scopes, regions topology.RegionSet, req *wire.Request) bool {
+	if table == nil || req.Verb == wire.Write && req.Step == wire.ApplyStep {
+		return false
+	}
+	return slices.ContainsFunc(req.Keys, func(key []byte) bool {
+		return !keyspace.Reserved(key) && (table.Of(key) != regions || table.Fences(key))
+	})
+}
+
+// onlooker is the Owner of a read that has none. It gives up where the replica would know better.
+type onlooker Reading
+
+func (*onlooker) StandIn(*mvcc.Entry) *mvcc.Entry { return nil }
+
+// CameByCopy cannot tell such an entry from one that was logged after the standing was taken.
+func (*onlooker) CameByCopy(*mvcc.Entry) bool { return false }
+
+func (o *onlooker) MayBeRefused(t stamp.Time) bool {
+	o.early = o.early || t <= o.st.Undoubted.From || t > o.st.Undoubted.To
+	return false
+}

@@ -1,0 +1,62 @@
+package recovery
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Clearance is a Gate in brief, with no pointers. It passes no read that the Gate would
+// refuse or limit, and passes those of every session that began after the last recovery.
+type Clearance struct {
+	// doubtful says that the Gate has anything on record, and shut that it serves nobody.
+	doubtful, shut bool
+	// visited has a bit for each retired region whose visitors may be refused.
+	visited uint8
+	// era is that of the shard's last loss.
+	era stamp.Time
+	// refused spans each region's refused times.
+	refused [stamp.MaxRegions]stamp.Interval
+	// unlimited is the least view at which LimitSnapshot does nothing.
+	unlimited stamp.Vector
+}
+
+// Brief sets c to the Gate as it stands.
+func (g *Gate) Brief(c *Clearance) {
+	c.doubtful = g.lossy|g.refusing != 0 || g.Doubts.Impugned
+	if !c.doubtful {
+		return
+	}
+	*c = Clearance{doubtful: true, shut: g.Doubts.Impugned, visited: g.refusing & g.view.Retired}
+	for r := range topology.RegionsIn(g.lossy) {
+		c.era, c.unlimited[r] = max(c.era, g.latest[r].At), g.latest[r].Recovered+1
+	}
+	for r := range topology.RegionsIn(g.refusing) {
+		times := g.refused[r]
+		if c.visited&(1<<r) != 0 {
+			times = g.outlivedOutages(r)
+		} else if g.regions != topology.Everywhere {
+			c.unlimited.Raise(r, times[len(times)-1].To+1)
+		}
+		if len(times) > 0 {
+			c.refused[r] = stamp.Interval{From: times[0].From, To: times[len(times)-1].To}
+		}
+	}
+}
+
+// Passes reports whether a read needs no word from the Gate itself.
+func (c *Clearance) Passes(view *nodeview.View, req *wire.Request) bool {
+	if view.Exceeded(TokenCut(req)) || lostInFormerScope(view, req) {
+		return false
+	}
+	if !c.doubtful {
+		return true
+	}
+	for r := range c.refused {
+		if hasTimeIn(req, stamp.Region(r), c.refused[r:r+1]) {
+			return false
+		}
+	}
+	return !c.shut && req.Era >= c.era && req.Visited&c.visited == 0 && (req.Verb != wire.Snapshot || req.Cut.Covers(&c.unlimited))
+}
