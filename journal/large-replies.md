@@ -23,6 +23,14 @@ Handing the fetched values to the socket without a copy was rejected: the socket
 
 With a limit of 256 MiB and 60 MiB stored, on a shared 32-core machine, 40 pipelined reads of 60 MiB took the node from 161 to 278 MiB resident. Another client's slowest read was 25 ms.
 
+## Pieces that never gave way
+
+`TestLargeRepliesAreCountedBeforeTheyAreBuilt` failed in CI, with 33% of steal. We guessed that first touches of fresh memory were being counted as steal. They are hardly: touching 1 GiB showed 10 to 300 ms of it.
+
+The collector's trace showed the node on one thread for most of the test. It takes more only once it uses 0.95 of a core, which a busy host does not let it. A local piece is fetched without blocking, so one goroutine built all 60 MiB, and Go reads no socket meanwhile but every 10 ms. Each piece now first waits for the poller.
+
+With one thread a node and over 20% of steal, another client's slowest read took 81, 122 and 113 ms before, and 28, 33 and 46 ms after, in alternating runs.
+
 ## Half-sent commands
 
 Those under 64 KiB were exempt from the budget, and one byte could hold a buffer of 64 KiB. A command that has begun cannot be pushed back, since it keeps its bytes until it ends. Refusing newcomers would let idle connections lock everyone out for 30 s, so the longest silent go first.

@@ -173,8 +173,9 @@ func (c *pipeline) fetch(piece *host.Call) error {
 	if len(piece.Keys) == 0 {
 		return nil
 	}
-	c.server.pieces <- struct{}{}
-	defer func() { <-c.server.pieces }()
+	turn := <-c.server.pieces
+	defer func() { c.server.pieces <- turn }()
+	turn.Await() // a local fetch never blocks, so a node with one thread would read no input until the last
 	return c.call(piece)
 }
 

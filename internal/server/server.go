@@ -41,10 +41,10 @@ type Server struct {
 	slow     slowLog
 	gate     overload.Gate
 	turns    turns
-	// allowed is what the reads in hand may bring of small values, and pieces has an
-	// element for each fetch of large ones.
+	// allowed is what the reads in hand may bring of small values, and pieces has the
+	// free turns to fetch large ones.
 	allowed budget
-	pieces  chan struct{}
+	pieces  chan *socket.Poller
 	// handshakes has one line for every two threads.
 	handshakes []socket.Turns
 	// abandon is closed when unfinished commands are no longer waited for.
@@ -65,7 +65,10 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{
 		cfg: cfg, born: time.Now(), conns: map[*conn]struct{}{},
-		abandon: make(chan struct{}), attached: make(chan struct{}), pieces: make(chan struct{}, piecesAtOnce),
+		abandon: make(chan struct{}), attached: make(chan struct{}), pieces: make(chan *socket.Poller, piecesAtOnce),
+	}
+	for range piecesAtOnce {
+		s.pieces <- new(socket.Poller)
 	}
 	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
 	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
