@@ -18,7 +18,8 @@ from ._resp import Decoder, Status, Word, encode
 from ._shape import Command, Shape, is_status
 from .errors import WaypointError
 
-_PING_AFTER = 0.005
+_PING_AFTER = 0.005  # past the time that the reply usually takes
+_MAX_USUAL = 0.07  # so that silence costs under 100 ms even if the call would have been quick this time
 _PING_PASSED_AFTER = 0.04  # when the server has said "+LATER" of every command, so that the quiet is expected
 _SILENT_AFTER = 0.01  # and three round trips
 # A PING cannot pass what was written before it, so that gets time to arrive: at so many bytes a second, to a limit.
@@ -119,12 +120,13 @@ class Connection(ABC):
     def send(self, commands: Sequence[Command], bulk: bool) -> list[Attempt]:
         attempts = [Attempt(self, command.fits) for command in commands]
         data = b"".join(command.data for command in commands)
+        overdue = attempts[0].sent + min(commands[0].usual, _MAX_USUAL) + _PING_AFTER
         if not self.waiting and self.open:
             self._ping_is_timed = False  # nobody may have read the socket meanwhile
             if not self._line:  # what the server owes to callers who have left counts as silence too
-                self._quiet_since, self._ping_at = attempts[0].sent, attempts[0].sent + _PING_AFTER
+                self._quiet_since, self._ping_at = attempts[0].sent, overdue
                 self._unread = self._unread_at_ping = 0
-        self._bulk, self._ping_at = bulk, min(self._ping_at, attempts[0].sent + _PING_AFTER)
+        self._bulk, self._ping_at = bulk, min(self._ping_at, overdue)
         if not bulk and self.health.lags.take_turn(attempts[0].sent) and not self._greetings and not self._rider:
             self._rider, data = Attempt(self), _PING + data
             self._line.append(self._rider)

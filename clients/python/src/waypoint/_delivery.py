@@ -15,6 +15,7 @@ from ._route import Route
 from ._server import Server, Wait
 from ._shape import command
 from ._sizes import LARGE
+from ._slow import SlowCalls
 from .errors import WaypointError
 
 _COPY_SPACING = 1.5  # each copy leaves this many times as long after the oldest as the last did
@@ -43,8 +44,10 @@ class Request:
 class Delivery:
     """A silent copy is not given up: whichever is answered first ends the call."""
 
-    def __init__(self, request: Request, route: Route, io: IO, clock: Clock, rations: Rations, wait: Wait) -> None:
-        self._request, self._route, self._io, self._wait = request, route, io, wait
+    def __init__(
+        self, request: Request, route: Route, io: IO, clock: Clock, rations: Rations, slow: SlowCalls, wait: Wait
+    ) -> None:
+        self._request, self._route, self._io, self._slow, self._wait = request, route, io, slow, wait
         self._id = WriteId(clock, request.write.ttl) if request.write else None
         self._copies: dict[Attempt, Server] = {}  # those on their way, the oldest first
         self._rations, self._size = rations, 0  # the second is the command's
@@ -68,6 +71,7 @@ class Delivery:
                         server = self._release(attempt)
                         if not isinstance(attempt.reply, WaypointError):
                             self._route.answered(server)
+                            self._slow.note(self._request.words, time.monotonic() - attempt.sent)
                             self._wait.trip = server.health.trip
                             return attempt.reply, server
                         self._failed(attempt, server)
@@ -102,10 +106,10 @@ class Delivery:
         return self._size >= LARGE and bool(self._copies)
 
     def _send(self, server: Server) -> None:
-        words, write = self._request.words, self._request.write
+        words, write, first = self._request.words, self._request.write, not self._size
         if write and self._id:
             words = [*(write.lapsed if self._id.lapsed else words), "ID", self._id.for_next_copy()]
-        copy = command(words)
+        copy = command(words, self._slow.usual(words) if first else 0)
         [attempt] = server.pool_for(words[0]).send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._size = len(copy.data)
         if self._needs_ration:

@@ -18,6 +18,7 @@ from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
 from ._shape import command
 from ._sizes import LARGE, LargeReads
+from ._slow import SlowCalls
 from ._token import NEW
 from .errors import WaypointError
 
@@ -91,6 +92,7 @@ class Region:
         self._clock = Clock()
         self._mark = mark
         self._large = LargeReads()
+        self._slow = SlowCalls()
         self._detours = Detours()
         self._rations = Rations()
 
@@ -200,7 +202,7 @@ class Region:
                 return
 
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
-        return await Delivery(request, route, self._io, self._clock, self._rations, wait or Wait()).run()
+        return await Delivery(request, route, self._io, self._clock, self._rations, self._slow, wait or Wait()).run()
 
     async def _pipeline(self, commands: Sequence[Sequence[Word]], server: Server, deadline: float) -> list[Any]:
         """Sends commands once, and waits for as long as the connection is not silent."""

@@ -16,10 +16,12 @@ Shape = Callable[[Any], bool]
 class Command(NamedTuple):
     data: bytes
     fits: Shape
+    usual: float
+    """How many seconds its reply is expected to take."""
 
 
-def command(words: Sequence[Word]) -> Command:
-    return Command(encode(words), _shape_of(words))
+def command(words: Sequence[Word], usual: float = 0.0) -> Command:
+    return Command(encode(words), _shape_of(words), usual)
 
 
 def is_status(reply: Any) -> bool:
