@@ -533,6 +533,7 @@ Each entry records one decision, with the problem, the options with their number
 | [known-issues-without-a-test](known-issues-without-a-test.md) | which have no expected failure, and why | current |
 | [tests-that-changed](tests-that-changed.md) | which tests became looser after cd69611, and whether they had to | current |
 | [shorter-ci](shorter-ci.md) | what made CI long, and lanes for the fault suite | open |
+| [waiting-for-a-calm-machine](waiting-for-a-calm-machine.md) | how timed tests keep out of the host's busy spells, and of each other's way | current |
 | [partial-faults](partial-faults.md) | stutter, slowness and silent connections, and what they still cost | open |
 | [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |
 | [checking-pipelines](checking-pipelines.md) | checking pipelines and atomic writes | open |

@@ -40,7 +40,8 @@ func awaitCalm(t testing.TB, probe func() float64) {
 	if err != nil {
 		t.Fatalf("%s: %v", calmBudgetVariable, err)
 	}
-	began, lost := time.Now(), 0.0
+	began := time.Now()
+	var lost float64
 	for wanted := 1; ; time.Sleep(time.Second - time.Duration(time.Now().Nanosecond())) {
 		wanted--
 		if lost = probe(); lost > calmShare {

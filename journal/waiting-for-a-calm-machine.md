@@ -1,0 +1,21 @@
+# Waiting for a calm machine
+
+## The problem
+
+The fault suite holds real processes to limits of 100 ms and 1 s, on a virtual machine. In one run of CI its host stole 4% of the processors' time overall, but 33% and 19% during the two tests that missed a limit. On four cores, with about 35% stolen throughout, 19 of 83 tests failed, all on time limits or counts of tries.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Run a failed test again, or loosen its limit. | No. Either would hide a product that is sometimes late. |
+| Wait until `/proc/stat` shows little steal. | A host steals only from a core that has work, and between tests none has. |
+| Spin, and see how much is stolen. | It misses what hurts. A spinning thread lost 7% of its time, and just afterwards a napping one lost 26%. Nodes mostly sleep. |
+| **Nap for 250 ms on four threads, and time the wakings.** | Chosen. |
+| Keep every core spinning, so that none has to wake. | Not tried. It would take 32 cores from a shared host for nothing. |
+
+A test that finds the machine busy waits for three calm probes in a row. It then runs once, and its verdict stands. All tests share one budget, so a host that stays busy delays CI by 20 minutes at most. A spell that begins during a test still fails it.
+
+## Neighbours
+
+Nine tests were dealt to the [lanes](shorter-ci.md) as serial, though their subtests run four clusters at once. So a timed test could meet dozens of busy nodes in the other lane, on cores that the host schedules together with its own. Those nine now run after the lanes, with the parallel tests. What this gains was not measured.
