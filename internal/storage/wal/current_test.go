@@ -14,6 +14,13 @@ func TestOnlyTheSameFilesInTheSameBootAreCurrent(t *testing.T) {
 		"closed":                      {func(r *rig) { r.must(r.Close()) }, true},
 		"closed and rebooted":         {func(r *rig) { r.must(r.Close()); r.reboot() }, false},
 		"synced always, and rebooted": {func(r *rig) { r.must(r.SetAlwaysSynced(true)); r.must(r.Sync()); r.reboot() }, false},
+		"overwritten by a copy from the same run": {func(r *rig) {
+			backup, changed := r.read(r.journal), manifestChanged(r.journal)
+			r.add(1)
+			for r.restore(r.journal, backup); manifestChanged(r.journal) == changed; { // the clock for files is coarse
+				r.restore(r.journal, backup)
+			}
+		}, false},
 		"closed and copied": {func(r *rig) {
 			r.must(r.Close())
 			all := r.read(r.journal)

@@ -26,8 +26,9 @@ import (
 // that it shares with the unsynced batches has lasted: in the same boot, on the same
 // mount of the file system, and as the same file, not a copy.
 //
-// Each Open makes a new file. So a copy shows even if it was written over the original,
-// unless it is of the same run.
+// Each Open makes a new file. So a copy from an earlier run shows even if it was written over
+// the original. One from the same run shows by the manifest's change time, which no copy can set.
+// A chown moves that too, so it costs the journal only its proof of being Current.
 //
 // The file is these 8-byte words.
 const (
@@ -38,6 +39,7 @@ const (
 	copiedWord          // the chain at which the journal was last found to be a copy
 	bootWord            // names the boot alone; 7bc46f7 wrote none
 	unprovedWord        // the chain at which the journal was last found not Current; 6069996 wrote none
+	changedWord         // the manifest's change time, or zero while it is being written; 6069996 wrote none
 	witnessWords
 
 	wordBytes    = 8
@@ -74,6 +76,8 @@ type testimony struct {
 	copiedAt uint64
 	// unprovedAt is where it ended when an earlier Open found it not Current.
 	unprovedAt uint64
+	// touched says that something else has changed the manifest since the journal did.
+	touched bool
 }
 
 func word(b []byte, i int) uint64 { return binary.NativeEndian.Uint64(b[i*wordBytes:]) }
@@ -133,13 +137,25 @@ func (m machine) hear(dir string) (t testimony, err error) {
 		return t, err
 	}
 	t.foreign, t.copiedAt = word(b, fileWord) != here.fileWord(), word(b, copiedWord)
-	if len(b) == witnessBytes {
+	if len(b) >= changedWord*wordBytes {
 		t.unprovedAt = word(b, unprovedWord)
+	}
+	if len(b) == witnessBytes && word(b, changedWord) != 0 {
+		t.touched = word(b, changedWord) != manifestChanged(dir)
 	}
 	if here.cacheLasted(b) {
 		t.appended, t.synced = word(b, appendedWord), word(b, syncedWord)
 	}
 	return t, nil
+}
+
+// manifestChanged returns the change time of the manifest in dir, or zero if it cannot be had.
+func manifestChanged(dir string) uint64 {
+	var stat unix.Stat_t
+	if unix.Stat(filepath.Join(dir, manifestName), &stat) != nil {
+		return 0
+	}
+	return uint64(stat.Ctim.Nano())
 }
 
 // witness is the mapped file.
