@@ -274,7 +274,7 @@ func (s *State) recoverGroups(present Present, gone []string) (err error) {
 	}
 	nodes := plan.Index(s.Planned(present))
 	if len(plan.Down(s.Groups, nodes)) > 0 {
-		s.Founding = true
+		s.Founding, s.Recovered = true, true
 		s.Groups, s.Target, err = plan.Recover(s.Groups, s.Target, nodes, s.GrantFloor)
 	}
 	return err

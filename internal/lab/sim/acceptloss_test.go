@@ -111,14 +111,6 @@ func TestAGroupThatWasPassedWhileAnotherWasDownAwaitsTheOperator(t *testing.T) {
 	})
 }
 
-// The first disk is rebuilt from the replica that is behind, before that one has noticed the silence.
-func TestAShardWhoseDisksAreLostJustAsARegionDiesAwaitsTheOperator(t *testing.T) {
-	shortLogs := func(p *plan) { retiring(p); p.tuning.LogBytes = 1 }
-	lossyRetirement(t, []int{3, 3}, shortLogs, func(w *world) (session, []int) {
-		return w.loseDisksAsARegionDies(50*ms, 0)
-	})
-}
-
 // No node remembers where the floor was held.
 func TestAScopeThatARestartedOutsiderPassedAwaitsTheOperator(t *testing.T) {
 	lossyRetirement(t, []int{3, 3, 3}, nearerOutsider, func(w *world) (session, []int) {

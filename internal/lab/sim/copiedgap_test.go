@@ -90,6 +90,32 @@ func TestDisksThatAreLostInTurnAsARegionDiesLoseNoValue(t *testing.T) {
 	})
 }
 
+// The first disk is rebuilt before the replica that is behind has noticed the silence.
+func TestDisksThatAreLostBeforeARegionsSilenceIsNoticedLoseNoValue(t *testing.T) {
+	shortLogs := func(p *plan) { retiring(p); p.tuning.LogBytes = 1 }
+	direct(t, Chaos, []int{3, 3}, shortLogs, func(w *world) {
+		w.keepsItsOwn(w.loseDisksAsARegionDies(50*ms, 0))
+	})
+}
+
+// The replica with the gap cannot hear that its peer is whole.
+func TestANewcomerFillsTheGapOfAPeerThatIsCutFromTheOther(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, retiring, func(w *world) {
+		home := w.regions[0]
+		w.runFor(second)
+		w.breakOffHealing(1, true)
+		resident, wrote := w.writeAll(home[3])
+		mendPeers, mendNewcomer := w.cutBetween(home[1:2], home[2:3]), w.cutBetween(home[:1], home[2:3])
+		home[0].stop(ms)
+		w.runFor(second)
+		w.after(100*ms, mendNewcomer)
+		w.rebuildSeat(0)
+		mendPeers()
+		w.rebuildSeat(2)
+		w.keepsItsOwn(resident, wrote)
+	})
+}
+
 // The aggregator hears first of the group that has the dying region's writes.
 func TestAnAggregatorThatWasCutOffPassesNoSoundGroup(t *testing.T) {
 	direct(t, Chaos, []int{7, 3}, retiring, func(w *world) {

@@ -10,7 +10,7 @@ import (
 
 // giveWord is the operator's recovery of a region whose groups need no new holders.
 func (w *world) giveWord(r int) {
-	w.edit(r, func(region *topology.Region) { region.Founding = true })
+	w.edit(r, func(region *topology.Region) { region.Founding, region.Recovered = true, true })
 }
 
 func (m *machine) hasReplica(state replica.State) bool {

@@ -185,3 +185,53 @@ func TestARegionRebuiltOnSlowClocksKeepsItsWrites(t *testing.T) {
 		w.expectEverywhere(w.setSoon(west, fare))
 	})
 }
+
+// The cut begins as the group starts again, so the other region does not hear of the loss.
+func TestARegionThatIsCutOffFromARecoveryAcknowledgesNothingThatItHides(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"at once":             func(*world) {},
+		"after a restart":     func(w *world) { stopAll(w.regions[1]); startAll(w.regions[1]) },
+		"after losing a disk": func(w *world) { restore(w.regions[1][:1]); w.regions[1][0].start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+				east, west := w.regions[0], w.regions[1]
+				w.runFor(second)
+				id := stamp.Version{Time: west[0].clock(), Rand: 1}
+				mendThird := w.cutBetween(east, west[2:]) // only its peers can tell it
+				w.destroy(0, 0)
+				for end := w.now + 2*recoverWithin; !east[0].hasReplica(replica.Active); w.runFor(ms) {
+					if w.now > end {
+						w.failf("the group has not started again")
+					}
+				}
+				mend := w.isolateRegion(0)
+				meanwhile(w)
+				w.awaitReady()
+				for _, m := range west {
+					w.expect(node.ErrBadID, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, fare, m, newSession(), nil)))
+					id.Rand++
+				}
+				fresh := w.setSoon(west[2], hold)
+				mend()
+				mendThird()
+				w.expectEverywhere(fresh)
+			})
+		})
+	}
+}
+
+// The second group has its first holders and no data, as at its first start.
+func TestAGroupThatIsWipedDuringAnothersRecoveryRecordsItsLoss(t *testing.T) {
+	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+		entry := w.machines[3]
+		wrote := w.setSoon(entry, 1)
+		w.runFor(second)
+		restore(w.machines)
+		w.destroyed(0, w.groups(0)[1])
+		w.after(500*ms, func() { startAll(w.machines[3:]) })
+		w.giveUpAndRecover(0, w.machines[:3])
+		w.runFor(verdictWithin)
+		w.expect(node.ErrLost, w.get(entry, 1, wrote.session))
+	})
+}

@@ -63,16 +63,21 @@ func (s *Replica) misdated() {
 	}
 }
 
-// redate returns the loss of a refounding, mended if the one before it was misdated,
-// or may have been. Once every other region has answered, that is known.
-func (s *Replica) redate(loss wire.Loss) wire.Loss {
+// mustRedate reports whether the last loss was misdated, or may have been. Once every
+// other region has answered, that is known.
+func (s *Replica) mustRedate() bool {
 	s.tickDating()
 	for i := range s.answers {
 		if a := &s.answers[i]; s.dating.unchecked && a.node.Region() != s.home {
 			s.checkDate(a.Marks[s.home].Epoch, a.Marks[s.home].Watermark)
 		}
 	}
-	if s.dating.wrong || s.dating.unchecked && loss.Hides != 0 && !s.heardEveryFarReplica() {
+	return s.dating.wrong || s.dating.unchecked && !s.heardEveryFarReplica()
+}
+
+// redate returns the loss of a refounding, mended if the one before it must be dated anew.
+func (s *Replica) redate(loss wire.Loss) wire.Loss {
+	if s.mustRedate() {
 		loss.Hides, loss.Recovered, loss.Until = loss.At, min(loss.Recovered, s.gate.Loss(s.home).Recovered), 0
 		loss.Spares = 0
 	}

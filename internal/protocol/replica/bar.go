@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A loss hides by version, and a write with an old ID has an old version. A region that a cut
+// keeps from hearing of the loss would acknowledge such writes, and lose them at the healing.
+//
+// So a founder that is about to hide first has every other region bar those IDs. Two replicas of
+// each group are enough: one of them takes part in every commit, and its Sync carries the bar.
+// A bar is never lifted. It stops mattering after Tuning.Grace, when no such ID is taken anyway.
+
+// raiseBar promises to acknowledge no write that was made before t.
+func (s *Replica) raiseBar(t stamp.Time) {
+	if t <= s.history.bar {
+		return
+	}
+	s.history.bar, s.gate.Unsaved = t, true
+	s.writers = slices.DeleteFunc(s.writers, func(w writer) bool {
+		barred := mvcc.Predates(&s.own().after(w.seq - 1)[0].Record, t)
+		if barred {
+			s.refuse(w.node, w.id, wire.Undecided)
+		}
+		return barred
+	})
+	s.saveMeta()
+}
+
+// barInForce returns the bar, or zero once it has stopped mattering.
+func (s *Replica) barInForce() stamp.Time {
+	if s.history.bar < s.closed-2*s.env.Tuning.Grace {
+		return 0
+	}
+	return s.history.bar
+}
+
+// awaitsBar reports whether some other region may still acknowledge a write from before t.
+func (s *Replica) awaitsBar(t stamp.Time) bool {
+	if t > s.wantedBar {
+		s.wantedBar = t + probeEvery // t creeps as the clock is steered
+	}
+	for r := range s.remotes {
+		group, barring := s.env.Map.Group(r, s.shard), 0
+		for _, replica := range group {
+			if slices.ContainsFunc(s.answers, func(a answer) bool {
+				return (a.node == replica.Holder.Node || a.node == replica.Next.Node && a.Complete) && a.Bar >= t
+			}) {
+				barring++
+			}
+		}
+		if barring < topology.Replicas-1 && group != (topology.Group{}) {
+			s.verdict = AwaitsNodes
+			return true
+		}
+	}
+	return false
+}
