@@ -58,7 +58,7 @@ func (f *filler) want(key string) *slot {
 	return s
 }
 
-// take gives the slot a stored value, unless that is of another generation.
+// take gives the slot a stored value, if that is of its generation.
 func (s *slot) take(stored []byte) {
 	if value, ok := bytes.CutPrefix(stored, s.generation); ok {
 		s.value = value
@@ -153,7 +153,7 @@ func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) e
 		}
 		own := options
 		if s.generation != nil {
-			own = slices.Concat(options, []string{"PREFIX", string(s.generation)})
+			own = slices.Concat(options, []string{"GROUP", string(s.generation)})
 		}
 		b.addRead("WP.LOAD", s.key, 2, own...)
 	}
@@ -162,8 +162,8 @@ func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) e
 		return err
 	}
 	for i, s := range slots {
-		s.take(values[2*i])
-		s.ticket = values[2*i+1]
+		// The server has judged the value. One that was set has no generation.
+		s.value, s.ticket = bytes.TrimPrefix(values[2*i], s.generation), values[2*i+1]
 	}
 	return nil
 }

@@ -55,6 +55,7 @@ type RowOptions struct {
 	// TTL is zero for none.
 	TTL time.Duration
 	// Group, if set, lets Invalidate drop the row. Every read of the key must then name it.
+	// A value from Set is in no group: it is returned, and Invalidate leaves it.
 	Group string
 	// GroupOf, if set, takes the place of Group. It returns "" for a key with none.
 	GroupOf func(key string) string

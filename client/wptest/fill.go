@@ -2,13 +2,12 @@ package wptest
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
@@ -41,7 +40,7 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
 	at, value := m.shown(key, seen)
 	hint := value != nil && m.writes[at].isHint()
-	if value != nil && !hint && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
+	if value != nil && !hint && m.writes[at].isOf(option(options, "GROUP")) {
 		return resp.V2.AppendNull(resp.AppendBulk(out, value)), nil
 	}
 	// Its row is newer than the absences that have followed that write.
@@ -60,6 +59,11 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 
 // isHint reports whether SetRow made the write. A read-through call misses on it.
 func (w write) isHint() bool { return w.madeAt != 0 && w.revision >= 0 }
+
+// isOf reports whether a read with a generation takes the write. One that was set is in no group.
+func (w write) isOf(generation string) bool {
+	return bytes.HasPrefix(w.value, []byte(generation)) || w.madeAt != 0 && keyspace.GenerationOf(w.value) == nil
+}
 
 // revisions returns those of a key's visible writes from the last minute.
 func (m *model) revisions(key string, seen past) (revisions []int64) {
@@ -90,7 +94,7 @@ func (m *model) fillAbsent(key, tokens, ticket string) ([]byte, error) {
 	return m.write(tokens, write{key: key, revision: -1})
 }
 
-func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) {
+func (m *model) fill(fill write, tokens, ticket string) ([]byte, error) {
 	known := int64(-1)
 	for _, w := range m.writes {
 		if w.key == fill.key {
@@ -101,26 +105,9 @@ func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) 
 		return nil, fmt.Errorf("STALE load the row again from the primary; known revision %d", known)
 	}
 	last := m.newest(fill.key, func(int) bool { return true })
-	lost := ticket != strconv.Itoa(last)
-	if lag, dated := map[byte]time.Duration{'@': 0, '~': time.Minute}[ticket[0]]; dated {
-		readAt, _ := strconv.ParseInt(ticket[1:], 10, 64)
-		readAt -= lag.Microseconds()
-		if m.changedSince(fill.key, readAt-lookBack.Microseconds()) {
-			return nil, errors.New("STALE the key was written after the row was read")
-		}
-		lost = last >= 0 && m.writes[last].liveAt(m.now) && bytes.HasPrefix(m.writes[last].value, []byte(prefix))
-		fill.revision = cmp.Or(fill.revision, -1) // a warmed row's zero is none
-	}
-	if lost {
+	if ticket != strconv.Itoa(last) {
 		return m.write(tokens)
 	}
 	fill.madeAt = 0
 	return m.write(tokens, fill)
-}
-
-// lookBack is a little less than a server looks back from a row's date, so that no change just before Warm counts by chance.
-const lookBack = 240 * time.Millisecond
-
-func (m *model) changedSince(key string, since int64) bool {
-	return slices.ContainsFunc(m.placesAfter(key, -1), func(i int) bool { return m.writes[i].madeAt >= since })
 }

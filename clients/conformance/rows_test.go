@@ -78,6 +78,20 @@ func groupIsInvalidated(s *stage) {
 	s.want("ok new", s.east, s.del("b"), s.row("b", other, "old 1", "new 2"))
 }
 
+func setInAGroup(s *stage) {
+	group := s.key("group")
+	read, invalidate := s.row("k", group, "loaded 1", "loaded 1"), step{Op: "invalidate", Group: group}
+	s.want("ok first first", s.east, s.set("k", "first"), read, s.get("k"))
+	s.want("ok loaded ok second", s.west, s.del("k"), read, s.set("k", "second"), read)
+	warm := step{Op: "warm", Keys: []string{read.Key}, Group: group, URL: read.URL}
+	s.want("ok 1/0 second second", s.east, invalidate, warm, read, s.get("k"))
+	s.token += "." + token.BypassOf([]byte(read.Key))
+	s.want("second ok third", s.west, read, step{Op: "atomic", Key: s.key("other"), Keys: warm.Keys, Value: "third"}, read)
+	// A backup's row keeps its generation even if it is written back, and a fill with no group is no Set.
+	s.want("ok loaded", s.east, s.set("k", "1700000000000000-0123456789abcdef:restored"), read)
+	s.want("alone grouped", s.east, s.row("moved", "", "alone 1", "alone 1"), s.row("moved", group, "grouped 1", "grouped 1"))
+}
+
 func loadIsShared(s *stage) {
 	var loads atomic.Int32
 	load := s.load("k", func() string { loads.Add(1); time.Sleep(100 * time.Millisecond); return "row" })

@@ -27,6 +27,7 @@ var stories = []struct {
 	{"a standby's old row is refused", patiently(oldRowIsRefused)},
 	{"a standby is used only if it reports a short lag", patiently(laggingStandby)},
 	{"a group is invalidated in one call", patiently(groupIsInvalidated)},
+	{"a load in a group replaces no Set", patiently(setInAGroup)},
 	{"warming loses to concurrent writes", warmingLoses},
 	{"callers that miss together share a load", patiently(loadIsShared)},
 	{"a cache that cannot judge a row leaves it to the primary", unjudgedRow},

@@ -46,11 +46,11 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 	options := new(wire.LoadOptions)
 	for ; len(args) > 0; args = args[2:] {
 		switch {
-		case len(args) > 1 && is(args[0], "PREFIX") && options.Prefix == nil:
+		case len(args) > 1 && (is(args[0], "PREFIX") || is(args[0], "GROUP")) && options.Prefix == nil:
 			if len(args[1]) > keyspace.MaxKeyBytes {
 				return nil, errPrefix
 			}
-			options.Prefix = append([]byte{}, args[1]...)
+			options.Prefix, options.Group = append([]byte{}, args[1]...), is(args[0], "GROUP")
 		case len(args) > 1 && (is(args[0], "LEASE") || is(args[0], "RENEW") || is(args[0], "RELEASE")) && options.Loader == 0:
 			options.Loader = xxhash.Sum64(args[1]) | 1
 			options.Renew, options.Release = is(args[0], "RENEW"), is(args[0], "RELEASE")

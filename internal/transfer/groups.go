@@ -1,15 +1,12 @@
 package transfer
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
-
-// generationTag begins the value of a group's row, and is the whole value of the group's key.
-var generationTag = regexp.MustCompile(`^\d{1,19}-[0-9a-f]{16}:`)
 
 // withGroups reads the keys that match a glob, and then the keys of their groups, without
 // which those rows would be misses.
@@ -22,7 +19,7 @@ func withGroups(read func(match string, sink Sink) error, match string, sink Sin
 		for _, row := range page {
 			if strings.HasPrefix(row.Key, access.GroupKeyPrefix) {
 				given[row.Key] = true
-			} else if tag := generationTag.Find(row.Value); tag != nil {
+			} else if tag := keyspace.GenerationOf(row.Value); tag != nil {
 				wanted[string(tag)] = true
 			}
 		}

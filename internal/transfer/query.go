@@ -65,7 +65,7 @@ func (q *querying) getTickets(ctx context.Context, r *region, batch []Row) error
 		if err != nil {
 			return err
 		}
-		misses[i], commands[i] = groupMiss{group: batch[i].Group, generation: generation}, loadCommand(batch[i].Key, "PREFIX", generation)
+		misses[i], commands[i] = groupMiss{group: batch[i].Group, generation: generation}, loadCommand(batch[i].Key, "GROUP", generation)
 	}
 	lookups, err := r.lookUp(ctx, commands)
 	q.missing.Lock()

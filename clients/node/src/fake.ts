@@ -3,6 +3,7 @@ import { bypassedKeys } from "./bypass.js";
 import { Client } from "./client.js";
 import { ID_LIFE_MS } from "./clock.js";
 import { WaypointError } from "./errors.js";
+import { hasGeneration } from "./group.js";
 import { STANDBY_LAG_MS } from "./load.js";
 import { MAX_CLUSTERS, openHomes } from "./outlet.js";
 import type { Backend, Options } from "./region.js";
@@ -161,7 +162,8 @@ class Model implements Backend {
         const seen = this.#newest(key, past);
         const value = this.#row(seen);
         const needsPrimary = (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
-        const hit = value !== null && String(value).startsWith(String(option(args.slice(2), "PREFIX") ?? ""));
+        const inNoGroup = this.writes[seen]?.madeAt && !hasGeneration(String(value));
+        const hit = value !== null && (inNoGroup || String(value).startsWith(String(option(args.slice(2), "GROUP") ?? "")));
         return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from((needsPrimary ? "!" : "") + this.#ticket(key, seen))];
       }
       case "WP.SET":
@@ -173,7 +175,7 @@ class Model implements Backend {
       case "WP.FILL": {
         const ticket = String(args[3]).replace(/^!/, "");
         if (args[4] === "ABSENT") return this.#fillAbsent(key, args[2], Number(ticket));
-        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], ticket, String(option(args.slice(4), "PREFIX") ?? ""));
+        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], ticket);
       }
       case "WP.SYNC":
         return this.#sync(key, args[1] === "ALL");
@@ -230,19 +232,12 @@ class Model implements Backend {
     };
   }
 
-  #fill(fill: Write, token: Argument | undefined, ticket: string, prefix: string): string {
+  #fill(fill: Write, token: Argument | undefined, ticket: string): string {
     const earlier = this.writes.filter((w) => w.key === fill.key);
     const known = earlier.reduce((highest, w) => (w.revision > highest ? w.revision : highest), -1n);
     if (fill.revision >= 0 && fill.revision < known) throw new WaypointError("STALE", `load the row again from the primary; known revision ${known}`);
-    const dated = /^[@~]/.test(ticket);
-    const readAt = Number(ticket.slice(1)) / 1000 - (ticket.startsWith("~") ? STANDBY_LAG_MS : 0);
-    const past = this.#pastOf(token);
-    const isLater = (w: Write, place: number) => w.key === fill.key && w.madeAt >= readAt - (has(past, place) ? 0 : LOOK_BACK_MS);
-    if (dated && this.writes.some(isLater)) throw new WaypointError("STALE", "the key was written after the row was read");
-    const last = this.#newest(fill.key, EVERY_WRITE);
-    const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
-    const revision = dated && fill.revision === 0n ? -1n : fill.revision;
-    return lost ? this.#tokenOf(past) : this.#write(token, { ...fill, revision, madeAt: 0 });
+    const lost = ticket !== String(this.#newest(fill.key, EVERY_WRITE));
+    return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
   }
 
   /** The write that a miss saw, or the last of the absences that have followed it, since its row is newer than those. */
@@ -304,9 +299,6 @@ const option = (options: Argument[], name: string) => options.find((_, i) => i %
 const has = (past: bigint, place: number) => ((past >> BigInt(place)) & 1n) === 1n;
 
 const EVERY_WRITE = -1n;
-
-/** A little less than a server looks back from a row's date, so that no change just before `warm` counts by chance. */
-const LOOK_BACK_MS = 240;
 
 /** Begins a token in a format that no release will use. The fake's name follows. */
 const FAKE = Buffer.of(0xff, 0, 0, 0);

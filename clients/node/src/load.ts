@@ -91,9 +91,14 @@ class Slot {
 
   constructor(readonly key: string, readonly group: string | undefined) {}
 
-  /** Takes a stored value, unless that is of another generation. */
-  take(stored?: Buffer | null, ticket: Buffer | null = null): void {
-    this.ticket = ticket;
+  /** Takes the reply to a WP.LOAD, whose server has judged the value. One that was set has no generation. */
+  takeReply(stored: Buffer | null = null, ticket: Buffer | null = null): void {
+    [this.value, this.ticket] = [stored, ticket];
+    this.take(stored);
+  }
+
+  /** Takes a stored value, if that is of its generation. */
+  take(stored?: Buffer | null): void {
     if (stored?.subarray(0, this.generation.length).equals(this.generation)) this.value = stored.subarray(this.generation.length);
   }
 }
@@ -178,7 +183,7 @@ export class Filler {
       this.#began = performance.now();
       const rest = this.#missing.slice(1);
       // No reply is taken unless all are, or a late one would give a value to a key that has fallen back.
-      (await this.cache.together(rest.map((slot) => (cache) => this.#lookUp(cache, slot)))).forEach((reply, i) => rest[i]!.take(...reply));
+      (await this.cache.together(rest.map((slot) => (cache) => this.#lookUp(cache, slot)))).forEach((reply, i) => rest[i]!.takeReply(...reply));
       this.#dropFound();
       if (!leased.value) return refusal;
     }
@@ -190,7 +195,7 @@ export class Filler {
     let refusal: unknown;
     try {
       for (let pause = 2; performance.now() < came + LOADER_PATIENCE_MS; pause = Math.min(2 * pause, MAX_POLL_MS)) {
-        slot.take(...(await this.#lookUp(this.cache, slot, "LEASE", this.#id)));
+        slot.takeReply(...(await this.#lookUp(this.cache, slot, "LEASE", this.#id)));
         if (slot.value || slot.ticket) return undefined;
         if (performance.now() - came >= (this.options.waitMs ?? Infinity)) throw new WaitedOut("TRYAGAIN", "another caller is still loading the key");
         await sleep((pause * (1 + Math.random())) / 2);
@@ -201,12 +206,12 @@ export class Filler {
       if (!hasCode(error, "NOPERM")) throw error;
       refusal = error;
     }
-    slot.take(...(await this.#lookUp(this.cache, slot)));
+    slot.takeReply(...(await this.#lookUp(this.cache, slot)));
     return refusal;
   }
 
   #lookUp(cache: Cache, { key, generation }: Slot, ...options: Argument[]): Promise<(Buffer | null)[]> {
-    return cache.call("WP.LOAD", [key], generation.length ? [...options, "PREFIX", generation] : options);
+    return cache.call("WP.LOAD", [key], generation.length ? [...options, "GROUP", generation] : options);
   }
 
   /** Loads the missing keys. Returns those that have rows, and the others. */

@@ -88,7 +88,7 @@ export class Warmer {
   }
 
   async #lookUp(key: string, generation: Buffer, past: string): Promise<Lookup> {
-    const reply = await this.target.region.run("WP.LOAD", [key, past, ...(generation.length > 0 ? ["PREFIX", generation] : [])]);
+    const reply = await this.target.region.run("WP.LOAD", [key, past, ...(generation.length > 0 ? ["GROUP", generation] : [])]);
     const [token, value = null, ticket = null] = reply as (Buffer | null)[];
     return { key, generation, token: forServer([String(token)]), value, ticket };
   }

@@ -53,7 +53,9 @@ func (g *Gateway) loadOptions(op *Op) *wire.LoadOptions {
 	if op.Load == nil || op.Load.Tends() || !bypass.Covers(op.Keys[0]) || keyspace.OfGroup(op.Keys[0]) {
 		return op.Load
 	}
-	return &wire.LoadOptions{Prefix: op.Load.Prefix, Since: bypass.At + wire.StandbyLag + idLead}
+	own := *op.Load
+	own.Loader, own.Since = 0, bypass.At+wire.StandbyLag+idLead
+	return &own
 }
 
 // NeedsPrimary reports whether the row for a load's miss must not come from a standby,

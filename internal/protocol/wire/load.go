@@ -15,6 +15,9 @@ const StandbyLag = mvcc.StandbyLag
 type LoadOptions struct {
 	// Prefix makes a miss of any value that does not begin with it.
 	Prefix []byte
+	// Group says that Prefix is a group's generation. A written value is in no group, so it is a hit
+	// too, unless it has a generation, as a row does that was written back from a backup.
+	Group bool
 	// Since, unless zero, makes a miss of any fill from before that time.
 	Since stamp.Time
 	// Loader, unless zero, asks for the key's lease. A miss is then described only
@@ -34,7 +37,10 @@ func (o *LoadOptions) Tends() bool { return o.Release || o.Renew }
 
 // Accepts reports whether a live record is a hit, given its value as it was written.
 func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
-	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || r.Flags&mvcc.Filled == 0 || mvcc.CurrentAt(r) >= o.Since)
+	if r.Flags&mvcc.Filled == 0 {
+		return bytes.HasPrefix(value, o.Prefix) || o.Group && keyspace.GenerationOf(value) == nil
+	}
+	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || mvcc.CurrentAt(r) >= o.Since)
 }
 
 // Leases reports whether the request is about a lease.
@@ -55,7 +61,7 @@ func (c *codec) loadOptions(options **LoadOptions) {
 	c.bytes(&o.Prefix, keyspace.MaxKeyBytes)
 	c.time(&o.Since)
 	c.uint(&o.Loader)
-	c.flags(&o.Release, &o.Probe, &o.Renew, &o.Unused)
+	c.flags(&o.Release, &o.Probe, &o.Renew, &o.Unused, &o.Group)
 	c.uint((*uint64)(&o.Revision))
 	if c.reading {
 		o.Prefix = append([]byte(nil), o.Prefix...)

@@ -5,6 +5,7 @@ it survives only if its miss saw every invalidation. Its time is one by which th
 """
 
 import math
+import re
 import secrets
 
 from ._io import Word
@@ -21,8 +22,12 @@ def new_generation(at: float) -> bytes:
     return f"{math.floor(at * 1e6)}-{secrets.token_hex(8)}:".encode()
 
 
-def prefix_option(generation: bytes) -> list[Word]:
-    return ["PREFIX", generation] if generation else []
+def prefix_option(generation: bytes, name: str = "GROUP") -> list[Word]:
+    return [name, generation] if generation else []
+
+
+def has_generation(value: bytes) -> bool:
+    return bool(re.match(rb"\d{1,19}-[\da-f]{16}:", value))
 
 
 def began(generation: bytes) -> float:

@@ -66,14 +66,18 @@ class _Slot:
     row: bytes = b""  # what that load gave
     revision: int | None = None
 
-    def take(self, stored: bytes | None, ticket: bytes | None = None) -> None:
-        """Takes a stored value, unless that is of another generation."""
-        self.ticket = ticket
+    def take_reply(self, stored: bytes | None, ticket: bytes | None) -> None:
+        """Takes the reply to a WP.LOAD, whose server has judged the value. One that was set has no generation."""
+        self.value, self.ticket = stored and stored.removeprefix(self.generation), ticket
+
+    def take(self, stored: bytes | None) -> None:
+        """Takes a stored value, if that is of its generation."""
         if stored is not None and stored.startswith(self.generation):
             self.value = stored[len(self.generation) :]
 
     def look_up(self, *options: Word) -> Command:
-        return ["WP.LOAD", self.key], [*options, *prefix_option(self.generation)]
+        prefix = prefix_option(self.generation, "GROUP" if self.group else "PREFIX")
+        return ["WP.LOAD", self.key], [*options, *prefix]
 
 
 class Filler:
@@ -156,7 +160,7 @@ class Filler:
             for slot, reply in zip(rest, await self._cache.call_all([slot.look_up() for slot in rest]), strict=True):
                 if isinstance(reply, WaypointError):
                     raise reply
-                slot.take(*reply)
+                slot.take_reply(*reply)
             self._drop_found()
             if leased.value is None:
                 await self._choose_source()
@@ -167,11 +171,11 @@ class Filler:
         self._id, pause = secrets.token_hex(8), _MIN_POLL
         while time.monotonic() < came + PATIENCE:
             try:
-                slot.take(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id)))
+                slot.take_reply(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id)))
             except WaypointError as error:
                 if error.code != "NOPERM":
                     raise
-                slot.take(*await self._cache.call_quickly(*slot.look_up()))
+                slot.take_reply(*await self._cache.call_quickly(*slot.look_up()))
                 return error
             if slot.value is not None or slot.ticket:
                 return None

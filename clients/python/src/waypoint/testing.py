@@ -12,6 +12,7 @@ from weakref import WeakSet
 from ._bypass import bypassed_keys
 from ._clock import ID_LIFE
 from ._commands import Commands
+from ._group import has_generation
 from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Write
@@ -207,7 +208,7 @@ class _Model:
                 past = self._after_reading([key], token)
                 seen = self._newest(key, past)
                 cached: Any = self._row(seen)
-                if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
+                if cached is not None and _is_hit(cached, self.writes[seen], options):
                     return [self._token(past), cached, None]
                 needs_primary = cached != self._value(seen) or -1 in self._revisions(key, past, self.elapsed)
                 return [self._token(past), None, b"!" * needs_primary + self._ticket(key, seen)]
@@ -266,23 +267,15 @@ class _Model:
         if absent := list(options) == ["ABSENT"]:
             lost = any(write.key == key and write.made_at for write in self.writes[int(ticket) + 1 :])
         else:
-            lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
-            if isinstance(ticket, str) and _option(options, "REV", -1) == 0:  # a warmed row with no revision
-                options = [*options, "REV", -1]
+            lost = self._has_lost(key, ticket, _option(options, "REV", -1))
         return 0 if lost else self._store(key, None if absent else value, options, fill=True)
 
-    def _has_lost(self, key: Word, ticket: Word, revision: int, prefix: bytes) -> bool:
+    def _has_lost(self, key: Word, ticket: Word, revision: int) -> bool:
         earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)
         known = max((write.revision for write in earlier), default=-1)
         if 0 <= revision < known:
             raise WaypointError("STALE", f"load the row again from the primary; known revision {known}")
-        if not isinstance(ticket, str):
-            return int(ticket) != last
-        read_at = int(ticket[1:]) / 1e6 - (STANDBY_LAG if ticket.startswith("~") else 0)
-        if any(write.made_at >= read_at for write in earlier):
-            raise WaypointError("STALE", "the key was written after the row was read")
-        cached: Any = self._value(last)
-        return cached is not None and cached.startswith(prefix)
+        return int(ticket) != last
 
     def _store(self, key: Word, value: Word | None, options: Sequence[Word], fill: bool = False) -> int:
         """Returns what the write adds to its session's past."""
@@ -321,6 +314,12 @@ def _without_marks(token: str) -> str:
     if ALL in parts:
         parts += [model._token((1 << len(model.writes)) - 1).decode() for model in list(_models) if model.writes]
     return ".".join(part for part in parts if not is_mark(part))
+
+
+def _is_hit(value: bytes, write: _Write, options: Sequence[Word]) -> bool:
+    """Whether a WP.LOAD takes a value. One that was set is in no group."""
+    in_no_group = write.made_at and not has_generation(value)
+    return value.startswith(_option(options, "PREFIX", b"" if in_no_group else _option(options, "GROUP", b"")))
 
 
 def _changes(ops: Sequence[Word]) -> Iterator[Sequence[Word]]:
