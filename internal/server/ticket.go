@@ -13,7 +13,7 @@ import (
 )
 
 // A ticket's text is URL-safe base64 of a format byte, the version's random
-// part, its times and its revision as varints, and a CRC-32. That also covers the
+// part, its times and its revision as varints, any replaced version, and a CRC-32. That also covers the
 // cluster and the key, so a ticket is good only for the miss that it came from.
 // A "!" before it asks for the primary's row.
 const (
@@ -48,6 +48,9 @@ func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte
 		b = binary.AppendUvarint(b, uint64(at))
 	}
 	b = binary.AppendUvarint(b, uint64(t.Miss.Revision))
+	if replaced := t.Miss.Replaced; replaced.Time != 0 {
+		b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, replaced.Rand), uint64(replaced.Time))
+	}
 	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, ticketSum(b, cluster, key)))
 }
 
@@ -70,12 +73,26 @@ func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err er
 		times[i], b = stamp.Time(v), b[n:]
 	}
 	revision, n := binary.Uvarint(b)
-	if n <= 0 || n != len(b) {
+	if n <= 0 {
+		return t, errTicket
+	}
+	replaced, ok := parseReplaced(b[n:], times[1])
+	if !ok {
 		return t, errTicket
 	}
 	t.At, t.Miss = times[0], &mvcc.Miss{Version: stamp.Version{Time: times[1], Rand: random}, Through: times[2], Revision: mvcc.Revision(revision)}
+	t.Miss.Replaced = replaced
 	for log, at := range times[3:] {
 		t.Miss.Seen.Raise(stamp.Log(log), at)
 	}
 	return t, nil
+}
+
+// parseReplaced reads the end of a ticket, which is empty or a version of up to the given time.
+func parseReplaced(b []byte, latest stamp.Time) (_ stamp.Version, ok bool) {
+	if len(b) <= 8 {
+		return stamp.Version{}, len(b) == 0
+	}
+	at, n := binary.Uvarint(b[8:])
+	return stamp.Version{Time: stamp.Time(at), Rand: binary.LittleEndian.Uint64(b)}, 8+n == len(b) && at <= uint64(latest)
 }

@@ -9,24 +9,6 @@ import (
 
 // These stories of writes that arrive late show bugs that are still open; see open_test.go.
 
-func TestAnExtensionJustBeforeTheDeadlineRevivesNoKeyInAnotherRegion(t *testing.T) {
-	expectFailure(t, "an expired key", "came back", Chaos, []int{3, 3}, farApart, func(w *world) {
-		near, far := w.regions[0][0], w.regions[1][0]
-		w.runFor(2 * second)
-		w.must(near, "hold", node.Op{Kind: node.Set, TTL: second})
-		w.runFor(second - 25*ms)
-		w.must(near, "hold", node.Op{Kind: node.Expire, Plain: true, TTL: hour})
-		read := w.must(far, "hold", node.Op{Kind: node.Get})
-		for range 100 {
-			w.runFor(5 * ms)
-			had := read.Results[0].Found
-			if read = w.must(far, "hold", node.Op{Kind: node.Get, Token: read.Token}); read.Results[0].Found && !had {
-				w.failf("the hold came back")
-			}
-		}
-	})
-}
-
 func TestASetThatWaitedInAStallIsNotRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		lead  stamp.Time

@@ -204,7 +204,10 @@ func (a *atomicWrite) describe(req *wire.Request, i int) {
 	case wire.TrialStep, wire.MarkStep:
 		req.Record, req.Deletes, req.Retiming = a.marking, a.changes[i].Delete, stamp.Version{}
 		if target := a.changes[i].Retimes; target != nil {
-			req.Record, req.Deletes, req.Retiming = a.mark.RetimingRecord(), true, target.Version // the value takes no more room
+			req.Record, req.Deletes = a.mark.RetimingRecord(), true // the value takes no more room
+			if target.Flags&mvcc.Dead == 0 {
+				req.Retiming = target.Version
+			}
 		}
 	case wire.CommitStep:
 		req.Record = mvcc.Record{Version: version, Value: a.commit}

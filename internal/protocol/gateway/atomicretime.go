@@ -12,7 +12,7 @@ import (
 // false if that would change nothing. The Result must be of a Get for Outlines, in the same session.
 func (r *Result) Retimed(key []byte, ttl, deadline stamp.Time) (_ Change, changes bool) {
 	if !r.Found {
-		return Change{Key: key, TTL: ttl, Retimes: &mvcc.Record{Flags: mvcc.Dead, Expires: deadline}}, r.retained // see mvcc.Touch
+		return Change{Key: key, Retimes: r.outline}, r.retained // it deletes what other replicas have kept
 	}
 	target := *r.outline
 	target.Expires = deadline
@@ -21,5 +21,5 @@ func (r *Result) Retimed(key []byte, ttl, deadline stamp.Time) (_ Change, change
 
 // yieldsTo reports whether a committed change of TTL replaces what a read has found so far.
 func (r *Result) yieldsTo(retimed *mvcc.Record) bool {
-	return retimed.Flags&mvcc.Dead == 0 && r.outline != nil && mvcc.Supersedes(retimed, r.outline)
+	return !mvcc.Blank(retimed.Version) && r.outline != nil && mvcc.Supersedes(retimed, r.outline)
 }

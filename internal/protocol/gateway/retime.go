@@ -42,7 +42,7 @@ func (g *Gateway) retimeFound(op *Op) {
 	found := &op.Results[0]
 	switch {
 	case found.retained && op.retiming == nil:
-		g.startWrite(op) // the value may be elsewhere, with its old deadline; see mvcc.Touch
+		g.startWrite(op) // the value may be elsewhere, and must be deleted there
 	case !found.Found, op.retiming == nil && found.Expires == 0 && op.TTL == 0 && op.Deadline == 0:
 		g.finishRead(op)
 	case op.retiming == nil:
@@ -85,7 +85,7 @@ func (g *Gateway) startRetime(op *Op) {
 	op.request.Step, op.request.Retiming = wire.RetimeStep, id
 	op.request.Record = mvcc.Record{Version: op.retiming.target.Version, Expires: expires}
 	if !op.retiming.target.Found {
-		op.request.Record = mvcc.Touch(id, expires)
+		op.request.Record = mvcc.Retimed(op.retiming.target.outline, id, 0)
 	}
 	g.startRound(op, wire.Write)
 }

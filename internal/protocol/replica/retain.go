@@ -23,9 +23,6 @@ func (s *Replica) leased(at stamp.Time) bool {
 	return lease.Version.Time != 0 && at <= lease.Version.Time+s.env.Tuning.Grace
 }
 
-// retains reports whether the retention lease may run until a time. Its last renewals may be behind a cut.
-func (s *Replica) retains(at stamp.Time) bool { return s.leased(min(at, s.stable)) }
-
 // Retaining reports whether the retention lease runs now.
 func (s *Replica) Retaining() bool { return s.leased(s.env.Now) }
 

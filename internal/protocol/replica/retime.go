@@ -7,13 +7,23 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// mayHaveEvicted reports whether other replicas may have a value in place of the record that
-// a read has found. An eviction's tombstone is purged like any other, and a copy passes the hole on.
-func (s *Replica) mayHaveEvicted(found *mvcc.Record) bool {
-	return mvcc.Evicted(found) || mvcc.Blank(found.Version) && s.hasHoles()
+// showRetained tells a change of TTL that found no value what to delete, if other replicas may have one.
+// That is the version which this one evicted. Once its tombstone is purged, it is all below the purge line.
+// So a write that the replica has yet to receive is left alone.
+func (s *Replica) showRetained(req *wire.Request, hash uint64, key []byte, found *mvcc.Record, value *wire.Value) {
+	if value.Found || req.Blind {
+		return
+	}
+	ended, known := s.store.LastEvicted(hash, key, *found)
+	if line := s.purgeLine(); !known && line != 0 && s.hasHoles() {
+		ended = &mvcc.Record{Version: stamp.Version{Time: s.beforeMarks(hash, key, line)}, Flags: mvcc.Dead}
+	}
+	if ended != nil {
+		value.Retained, value.Outline = true, ended
+	}
 }
 
-// hasHoles reports whether any replica of the shard evicts, or is known to have.
+// hasHoles reports whether any replica of the shard may ever have evicted a value.
 func (s *Replica) hasHoles() bool {
 	for r := range s.remotes {
 		if s.origins[r].far.Evicts {
@@ -25,7 +35,7 @@ func (s *Replica) hasHoles() bool {
 			return true
 		}
 	}
-	return s.id.Holes || s.env.Reclaimer.Evicts()
+	return s.id.Holes || s.store.HasEvicted
 }
 
 // mayRepeat reports whether an atomic write may change the TTL of a version, as it may unless some
@@ -54,7 +64,7 @@ func (s *Replica) mayRepeat(req *wire.Request, target stamp.Version) (ok, replac
 // if this replica still has its value. Whatever replaced that version has then not
 // settled here, so its tombstone will outlast the change wherever that goes.
 func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
-	if req.Record.Flags&mvcc.Dead != 0 { // it found none; see mvcc.Touch
+	if req.Record.Flags&mvcc.Dead != 0 { // it found none; see showRetained
 		return req.Record, true
 	}
 	record, e := s.findAsRead(req)

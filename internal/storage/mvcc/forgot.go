@@ -11,12 +11,15 @@ import (
 type forgetting struct {
 	// Forgot says that the tombstone of some client's key has been purged. Only Clear unsets it.
 	Forgot bool
+	// HasEvicted says that the store has evicted a value, or has let go of the tombstone that another store left for one.
+	HasEvicted bool
 	// firstLapse is the earliest of those that have left the table, for the archive or for good.
 	firstLapse stamp.Time
 }
 
 // noteLeaving is told of each tombstone that leaves the table.
 func (s *Store) noteLeaving(key []byte, tombstone *Record) {
+	s.HasEvicted = s.HasEvicted || Evicted(tombstone)
 	if !s.Forgot && !keyspace.Reserved(key) {
 		s.firstLapse = min(cmp.Or(s.firstLapse, stamp.Never), max(Lapse(tombstone), 1))
 		s.notePurge()

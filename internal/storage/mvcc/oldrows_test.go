@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -22,26 +21,6 @@ func TestAFillHidesNoWriteJustAboveItsMiss(t *testing.T) {
 		})
 		if shown, _ := s.Find(keyspace.Hash(fare), fare, &Everything); string(shown.Value) == "399" {
 			t.Fatalf("in order %d, the old row is shown", seed)
-		}
-	}
-}
-
-func TestAProbeTellsOfATTLThatEndedBeforeTheNextWasGiven(t *testing.T) {
-	for _, later := range []stamp.Time{1, 3 * maxTouches} {
-		for ttl, ended := range map[stamp.Time]bool{stamp.Second / 2: true, 2 * stamp.Second: false} {
-			s, hash := New(slab.NewOnHeap()), keyspace.Hash(fare)
-			s.Horizon = Everything.At
-			for i := range later + 1 {
-				at, deadline := longAgo+i*stamp.Second, stamp.Time(0)
-				if i == 0 {
-					deadline = at + ttl
-				}
-				s.Add(stamped(0, at, Touch(stamp.Version{Time: at}, deadline)))
-				s.Settle(math.MaxInt)
-			}
-			if w := s.Probed(hash, fare, &Everything, 0, 2*longAgo, false).Window; w.Ended >= longAgo != ended {
-				t.Errorf("a TTL of %d and then %d of none gave %+v", ttl, later, w)
-			}
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (r *recentBytes) add(key []byte, tombstone *Record) {
 	h := historyOf(tombstone)
 	lived := tombstone.Expires - max(tombstone.Version.Time, h.lastDot(), h.miss.Through)
 	hadRow := slices.ContainsFunc(h.rows, func(r row) bool { return r.digest != absentDigest })
-	if h.digest == absentDigest || lived > recentSeconds*stamp.Second || tombstone.Expires <= h.own.Max() && h.beaten.Empty() && !hadRow {
+	if h.digest == absentDigest || lived > recentSeconds*stamp.Second || tombstone.Expires <= h.own.Max() && h.priorDots.Empty() && h.beaten.Empty() && !hadRow {
 		return
 	}
 	second, size := Lapse(tombstone)/stamp.Second, int64(table.Size(key, tombstone))

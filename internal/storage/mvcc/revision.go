@@ -17,9 +17,6 @@ import (
 // Revision is a row's revision plus one. Zero stands for none.
 type Revision uint64
 
-// LowestRevision is a row's 0. Bulk fills give it for none too, so that any other refuses them.
-const LowestRevision Revision = 1
-
 // Below reports whether r is given, and is lower than known.
 func (r Revision) Below(known Revision) bool { return r != 0 && r < known }
 
@@ -114,13 +111,6 @@ func SetRevision(write *Record, revision Revision) {
 		w.revision(itemRevision, 0, revision)
 		write.History = w.data
 	}
-}
-
-// DoubtRevision has a new fill count as one with no revision too, as of a time.
-func DoubtRevision(fill *Record, at stamp.Time) {
-	h := historyOf(fill)
-	h.unrevised = at
-	fill.History = h.appendTo(nil, fill)
 }
 
 // highestRevision returns the highest revision that the entry brings.

@@ -47,9 +47,9 @@ func TestReplicasAgreeOnAFillWhetherOrNotTheyHavePurgedARevision(t *testing.T) {
 }
 
 func TestACompactedBacklogKeepsTheHighestRevision(t *testing.T) {
-	log := []*Entry{deleted(longAgo, 3), deleted(longAgo+1, 9), deleted(longAgo+2, 0), deleted(longAgo+3, 0), deleted(longAgo+4, 5)}
+	log := []*Entry{deleted(longAgo, 3), deleted(longAgo+1, 9), deleted(longAgo+2, 0), deleted(longAgo+3, 0), deleted(longAgo+4, 0), deleted(longAgo+5, 5)}
 	s := settledStore(log...)
-	for i, want := range []bool{true, false, true, false, false} {
+	for i, want := range []bool{true, false, true, false, false, false} {
 		if s.Replaced(log[i]) != want {
 			t.Errorf("entry %d is left out: %t, want %t", i, !want, want)
 		}

@@ -111,7 +111,7 @@ func (s *Store) ClashOf(hash uint64, key []byte, view *View) (clash Clash) {
 	if shown.Flags != Dead|Filled {
 		return clash
 	}
-	_, fills, _ := s.describe(hash, key, view, 0)
+	_, fills := s.describe(hash, key, view, 0)
 	if !historyOf(&shown).clashesWith(fills) {
 		return clash
 	}
