@@ -13,7 +13,7 @@ var fare = [][]byte{[]byte("fare")}
 
 // loadFare reads through a replica, for a loader.
 func loadFare(s *Replica, loader uint64) *wire.Reply {
-	return s.look(&wire.Request{Verb: wire.Read, Keys: fare, Cut: s.watermark, ReadsThrough: true, Load: &wire.LoadOptions{Loader: loader}})
+	return s.reads.look(&wire.Request{Verb: wire.Read, Keys: fare, Cut: s.watermark, ReadsThrough: true, Load: &wire.LoadOptions{Loader: loader}})
 }
 
 // answerMiss returns the entry that a replica logs for a row, or for none if that is nil.
@@ -29,8 +29,8 @@ func answerMiss(t *testing.T, s *Replica, row []byte) *mvcc.Entry {
 		record = mvcc.Absence(&record)
 	}
 	before := s.own().last
-	s.current, s.peers[1].heard, s.env.AbsentBytes = true, start, 1<<20
-	s.write(topology.MakeID(0, 1), &wire.Request{Verb: wire.Write, Keys: fare, Record: record, Now: start})
+	s.current, s.neighbours.peers[1].heard, s.env.AbsentBytes = true, start, 1<<20
+	s.writes.write(topology.MakeID(0, 1), &wire.Request{Verb: wire.Write, Keys: fare, Record: record, Now: start})
 	if s.own().last == before {
 		t.Fatal("the fill was refused")
 	}
@@ -49,7 +49,7 @@ func TestAnAbsenceErasesNoValueThatItsReplicaHasEvicted(t *testing.T) {
 		give := func(e *mvcc.Entry, replicas ...*Replica) {
 			for _, s := range replicas {
 				s.watermark, s.purged = stamp.Vector{start + ms, start + ms}, start
-				if s.admit(new(*e)); c.settles || e.From == old {
+				if s.intake.admit(new(*e)); c.settles || e.From == old {
 					settleAll(s)
 				}
 			}
@@ -70,7 +70,7 @@ func TestAnAbsenceErasesNoValueThatItsReplicaHasEvicted(t *testing.T) {
 				t.Errorf("%+v: loader %d waits for one that has answered", c, loader)
 			}
 			give(answerMiss(t, small, nil), small, roomy)
-			if got := roomy.look(&wire.Request{Verb: wire.Read, Keys: fare, Cut: roomy.watermark}).Values[0]; got.Found == c.filled {
+			if got := roomy.reads.look(&wire.Request{Verb: wire.Read, Keys: fare, Cut: roomy.watermark}).Values[0]; got.Found == c.filled {
 				t.Errorf("%+v: a plain read finds %+v", c, got)
 			}
 			if loadFare(roomy, 0).Values[0].Found {

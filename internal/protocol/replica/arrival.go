@@ -5,7 +5,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A write is logged only once its past is within the floor of the region that logs it. The
@@ -17,7 +16,7 @@ import (
 // that had to get their versions without delay.
 
 // writeOnArrival lets a write go on, or holds it for its past.
-func (s *Replica) writeOnArrival(from topology.NodeID, req *wire.Request) {
+func (s *writes) writeOnArrival(from topology.NodeID, req *wire.Request) {
 	switch {
 	case s.hasPastOf(req), s.env.Tuning.CutGrace != 0:
 		s.writeOrHold(from, req)
@@ -31,7 +30,7 @@ func (s *Replica) writeOnArrival(from topology.NodeID, req *wire.Request) {
 }
 
 // hasPastOf reports whether a write may be logged, and marks it so.
-func (s *Replica) hasPastOf(req *wire.Request) bool {
+func (s *writes) hasPastOf(req *wire.Request) bool {
 	if !req.Homebound {
 		_, awaits := s.env.Awaits(&req.Cut, s.Horizon)
 		req.Homebound = !awaits
@@ -40,7 +39,7 @@ func (s *Replica) hasPastOf(req *wire.Request) bool {
 }
 
 // releaseEarly lets go of the writes whose past has arrived, or is not going to.
-func (s *Replica) releaseEarly() {
+func (s *writes) releaseEarly() {
 	s.earlyWrites = slices.DeleteFunc(s.earlyWrites, func(w *waiter) bool {
 		if s.hasPastOf(&w.req) {
 			s.writeOrHold(w.node, &w.req)
@@ -57,13 +56,4 @@ func (s *Replica) releaseEarly() {
 		}
 		return vain
 	})
-}
-
-// noteViewed records what a fresh read gives its session beyond the floor, and what the token needed.
-func (s *Replica) noteViewed(past, floor, need *stamp.Vector) {
-	for r := range s.otherRegions {
-		if past[r] > max(floor[r], need[r]) {
-			s.env.viewed.Raise(r, past[r])
-		}
-	}
 }

@@ -28,10 +28,10 @@ func TestOnlyAMarkThatCanBeShownDropsAFill(t *testing.T) {
 		for _, at := range story.marks {
 			e := &mvcc.Entry{From: at, Safe: at, Coordinator: 1, Record: mvcc.Mark{Version: stamp.Version{Time: at}}.Record()}
 			e.Own(key, nil)
-			s.admit(e)
+			s.intake.admit(e)
 		}
 		fill := mvcc.NewFill(mvcc.Miss{Version: stamp.Version{Time: start}, Floor: start}, start, nil, 0, 0)
-		if dropped := s.fillHasLost(key, &fill); dropped != story.dropped {
+		if dropped := s.versions.fillHasLost(key, &fill); dropped != story.dropped {
 			t.Errorf("with a mark that is %s, dropped is %t", name, dropped)
 		}
 	}
@@ -46,13 +46,13 @@ func TestARetirementWaitsForTheValueThatACopyBrought(t *testing.T) {
 	s.current, s.closed, s.watermark = true, start, stamp.Vector{start, written - 1}
 	key, value := []byte("fare"), mvcc.Record{Version: stamp.Version{Time: written}, Value: []byte("455")}
 	source := topology.MakeID(1, 1)
-	s.beginCopy(source, 1)
-	s.onState(source, &wire.State{
-		Step: s.request.Step, Life: 1, Horizon: stamp.Vector{1: copied}, Marks: wire.Marks{1: {Epoch: firstEpoch, Watermark: start}},
+	s.copying.beginCopy(source, 1)
+	s.copying.onState(source, &wire.State{
+		Step: s.copying.request.Step, Life: 1, Horizon: stamp.Vector{1: copied}, Marks: wire.Marks{1: {Epoch: firstEpoch, Watermark: start}},
 		Records: []wire.KeyRecord{{Key: key, Record: value}},
 	})
 
-	applied := s.screenApply(&wire.Request{Step: wire.ApplyStep, Keys: [][]byte{key}, Record: value, Cut: stamp.Vector{1: written}})
+	applied := s.writes.screenApply(&wire.Request{Step: wire.ApplyStep, Keys: [][]byte{key}, Record: value, Cut: stamp.Vector{1: written}})
 	if applied == nil || applied.Outcome != wire.OK {
 		t.Fatalf("the answer is %+v", applied)
 	}

@@ -18,9 +18,9 @@ func TestAnOldDiskIsAForkOnlyIfTheGroupResumedFromIt(t *testing.T) {
 		"it copied from those that did": {},
 	} {
 		s, _ := activeReplica()
-		s.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: stopped, To: start}}})
-		s.resumed, s.env.Restarts.Outran = story.resumed, stopped+ms
-		if s.CheckDisk(); s.local().forked != story.forked {
+		s.audit.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: stopped, To: start}}})
+		s.audit.resumed, s.env.Restarts.Outran = story.resumed, stopped+ms
+		if s.audit.CheckDisk(); s.local().forked != story.forked {
 			t.Errorf("%s: forked is %t", name, !story.forked)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -23,7 +22,6 @@ type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
 	heldWrites []*waiter
-	sent       recentWrites
 }
 
 // follower is how another region keeps up with the replica's own log.
@@ -49,7 +47,7 @@ func (f *follower) still(mono stamp.Time) bool {
 }
 
 // noteReach takes a region's report of how far two of its replicas hold this one's writes.
-func (s *Replica) noteReach(f *follower, reach stamp.Time) {
+func (s *writes) noteReach(f *follower, reach stamp.Time) {
 	if reach <= f.reach || s.phase != wire.Active {
 		return
 	}
@@ -88,7 +86,7 @@ func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {
 }
 
 // setWindow goes by the region that leaves the least room.
-func (s *Replica) setWindow() {
+func (s *writes) setWindow() {
 	s.windowEnd = 0
 	for r := range s.remotes {
 		f := &s.origins[r].follower
@@ -105,16 +103,16 @@ func (s *Replica) setWindow() {
 	}
 }
 
-func (s *Replica) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
+func (s *writes) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
 
-func (s *Replica) hasRoomFor(req *wire.Request) bool { return s.windowOpen() && !s.awaitsHeadroom(req) }
+func (s *writes) hasRoomFor(req *wire.Request) bool { return s.windowOpen() && !s.awaitsHeadroom(req) }
 
 // writeOrHold lets a write go, or holds it until there is room.
-func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
+func (s *writes) writeOrHold(from topology.NodeID, req *wire.Request) {
 	crowded := len(s.heldWrites) >= maxWaiters
 	// A delete passes writes that wait only for memory.
 	inTurn := len(s.heldWrites) == 0 || deletes(req)
-	if inTurn && s.hasRoomFor(req) || crowded && s.deletesValue(req) {
+	if inTurn && s.hasRoomFor(req) || crowded && s.versions.deletesValue(req) {
 		s.write(from, req)
 		return
 	}
@@ -127,24 +125,17 @@ func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
 }
 
 // holdWrite returns a copy of a write, whose entry server is told to wait.
-func (s *Replica) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
-	w := s.newWaiter(from, req)
+func (s *writes) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
+	w := s.reads.newWaiter(from, req)
 	w.req.Record.Value = bytes.Clone(req.Record.Value)
 	w.req.Record.History = bytes.Clone(req.Record.History)
 	s.refuse(from, req.ID, wire.Held)
 	return w
 }
 
-// deletesValue reports whether req deletes a key that is stored, which always works.
-func (s *Replica) deletesValue(req *wire.Request) bool {
-	key := req.Keys[0]
-	held, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
-	return req.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
-}
-
 // releaseHeld makes the writes that there is room for, and refuses those that have
 // waited too long. A delete is only slowed: it may be what frees the others' memory.
-func (s *Replica) releaseHeld() {
+func (s *writes) releaseHeld() {
 	for len(s.heldWrites) > 0 {
 		w := s.heldWrites[0]
 		overdue := s.env.Mono-w.since >= MaxHold
@@ -160,5 +151,4 @@ func (s *Replica) releaseHeld() {
 	}
 }
 
-// Held returns how many writes wait for room.
-func (s *Replica) Held() int { return len(s.heldWrites) }
+func (s *writes) Held() int { return len(s.heldWrites) }

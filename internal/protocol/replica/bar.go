@@ -17,11 +17,11 @@ import (
 // A bar is never lifted. It stops mattering after Tuning.Grace, when no such ID is taken anyway.
 
 // raiseBar promises to acknowledge no write that was made before t.
-func (s *Replica) raiseBar(t stamp.Time) {
-	if t <= s.history.bar {
+func (s *acks) raiseBar(t stamp.Time) {
+	if t <= s.bar {
 		return
 	}
-	s.history.bar, s.gate.Unsaved = t, true
+	s.bar, s.gate.Unsaved = t, true
 	s.writers = slices.DeleteFunc(s.writers, func(w writer) bool {
 		barred := mvcc.Predates(&s.own().after(w.seq - 1)[0].Record, t)
 		if barred {
@@ -29,26 +29,26 @@ func (s *Replica) raiseBar(t stamp.Time) {
 		}
 		return barred
 	})
-	s.saveMeta()
+	s.journal.saveMeta()
 }
 
 // barInForce returns the bar, or zero once it has stopped mattering.
-func (s *Replica) barInForce() stamp.Time {
-	if s.history.bar < s.closed-2*s.env.Tuning.Grace {
+func (s *holdings) barInForce() stamp.Time {
+	if s.bar < s.closed-2*s.env.Tuning.Grace {
 		return 0
 	}
-	return s.history.bar
+	return s.bar
 }
 
 // awaitsBar reports whether some other region may still acknowledge a write from before t.
-func (s *Replica) awaitsBar(t stamp.Time) bool {
+func (s *refounding) awaitsBar(t stamp.Time) bool {
 	if t > s.wantedBar {
 		s.wantedBar = t + probeEvery // t creeps as the clock is steered
 	}
 	for r := range s.remotes {
 		group, barring := s.env.Map.Group(r, s.shard), 0
 		for _, replica := range group {
-			if slices.ContainsFunc(s.answers, func(a answer) bool {
+			if slices.ContainsFunc(s.inquiry.answers, func(a answer) bool {
 				return (a.node == replica.Holder.Node || a.node == replica.Next.Node && a.Complete) && a.Bar >= t
 			}) {
 				barring++

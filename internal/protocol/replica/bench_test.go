@@ -43,7 +43,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 	s := New(env, 0)
 	s.started, s.phase = true, wire.Active
 	for r := range stamp.Region(regions - 1) {
-		s.subs = append(s.subs, subscription{node: topology.MakeID(r+1, 1), origin: 1, logs: wire.AllLogs, until: stamp.Never})
+		s.streams.subs = append(s.streams.subs, subscription{node: topology.MakeID(r+1, 1), origin: 1, logs: wire.AllLogs, until: stamp.Never})
 	}
 	keys, value := make([][]byte, 200_000), make([]byte, 600)
 	for i := range keys {
@@ -80,9 +80,9 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 			}
 			s.Receive(topology.MakeID(m.(*wire.Append).Origin, 1), m)
 		}
-		s.tickUpkeep()
-		s.farDue = true
-		s.flushStreams()
+		s.upkeep.tickUpkeep()
+		s.streams.farDue = true
+		s.streams.flushStreams()
 		out.out.Take()
 		env.Journal.Take()
 		spent += time.Since(began)

@@ -25,29 +25,29 @@ type brokenTakeover struct {
 }
 
 // noteFence comes before the replica in place j is fenced.
-func (s *Replica) noteFence(j int) {
-	t := &s.takeover
+func (s *joining) noteFence(j int) {
+	t := s.takeover
 	t.fencedOut[j], t.unopposed[j] = cmp.Or(t.unopposed[j], s.id.Members[j].Inc), 0
 }
 
 // noteGivingUp takes a probe from a member. One that has acted is complete, or has another incarnation.
-func (s *Replica) noteGivingUp(m *wire.Probe) {
+func (s *joining) noteGivingUp(m *wire.Probe) {
 	if j := m.Replica; m.Purpose == wire.Inquire && !m.Complete {
 		s.takeover.unopposed[j] = s.takeover.fencedOut[j]
 	}
 }
 
 // yieldTo steps down for an active peer that has fenced this replica, or begun another epoch.
-func (s *Replica) yieldTo(peer *wire.Answer) {
-	s.takeover = brokenTakeover{}
+func (s *joining) yieldTo(peer *wire.Answer) {
+	*s.takeover = brokenTakeover{}
 	if peer.Marks[s.home].Epoch == s.local().epoch && continues(&peer.Identity, s.id.Members[peer.Replica].Inc) {
 		s.takeover.yielded[peer.Replica], s.takeover.uncommitted = s.inc(), slices.Clone(s.own().after(s.own().firm))
 	}
-	s.stepDown()
+	s.replica.stepDown()
 }
 
 // yieldedInVain reports whether holder stepped down for a fence of peer's, behind which nobody has acted.
-func (s *Replica) yieldedInVain(holder, peer *wire.Answer) bool {
+func (s *refounding) yieldedInVain(holder, peer *wire.Answer) bool {
 	epoch := cmp.Or(s.local().epoch, holder.Marks[s.home].Epoch)
 	sound := func(x *wire.Answer) bool {
 		return x.Marks[s.home].Epoch == epoch && !x.Forked && !x.Doubts.Copied && x.Doubts.Restarted == 0
@@ -57,8 +57,8 @@ func (s *Replica) yieldedInVain(holder, peer *wire.Answer) bool {
 }
 
 // formerHolder returns the replica of the group that has yielded in vain, or nil.
-func (s *Replica) formerHolder(a, b *answer) *wire.Answer {
-	group := s.withOwn(a, b)
+func (s *refounding) formerHolder(a, b *answer) *wire.Answer {
+	group := s.inquiry.withOwn(a, b)
 	for _, x := range group {
 		if slices.ContainsFunc(group, func(peer *wire.Answer) bool { return s.yieldedInVain(x, peer) }) {
 			return x
@@ -69,7 +69,7 @@ func (s *Replica) formerHolder(a, b *answer) *wire.Answer {
 
 // awaitsFormerHolder reports whether such a replica has yet to commit what it had dropped, as it
 // would have by standing aside. If that is this one, it does so.
-func (s *Replica) awaitsFormerHolder(a, b *answer) bool {
+func (s *refounding) awaitsFormerHolder(a, b *answer) bool {
 	holder := s.formerHolder(a, b)
 	if holder == nil || holder.Survivor {
 		return false
@@ -79,21 +79,21 @@ func (s *Replica) awaitsFormerHolder(a, b *answer) bool {
 	}
 	entries, own := s.takeover.uncommitted, s.own()
 	if len(entries) > 0 && entries[0].Seq != own.last+1 {
-		s.takeover = brokenTakeover{}
+		*s.takeover = brokenTakeover{}
 		return false
 	}
 	for _, e := range entries {
 		own.put(e)
 	}
-	s.journalEntries(s.id.Replica, entries)
-	s.commit(own.last, max(s.env.Now, s.ceiling)+1)
+	s.journal.journalEntries(s.id.Replica, entries)
+	s.group.commit(own.last, max(s.env.Now, s.journal.ceiling)+1)
 	s.id.Survivor, s.takeover.uncommitted = true, nil
-	s.saveMeta()
+	s.journal.saveMeta()
 	return false
 }
 
 // keptThroughTakeover reports whether the founder has gathered all that such a replica holds.
-func (s *Replica) keptThroughTakeover(a, b *answer) bool {
+func (s *refounding) keptThroughTakeover(a, b *answer) bool {
 	holder := s.formerHolder(a, b)
 	return holder != nil && holder.Survivor && s.local().held().Covers(a.Logged) && s.local().held().Covers(b.Logged)
 }

@@ -31,13 +31,13 @@ func TestEveryStepOfACheckpointIsBounded(t *testing.T) {
 	s, _ := activeReplica()
 	takeBulk(s, entries)
 	s.env.Journal.Take()
-	s.BeginCheckpoint()
+	s.checkpoint.BeginCheckpoint()
 	var frames []byte
 	for step, done := 0, false; !done; step++ {
 		if step == 3 {
 			settleBulk(s, entries/2)
 		}
-		_, done = s.ContinueCheckpoint(stepBytes)
+		_, done = s.checkpoint.ContinueCheckpoint(stepBytes)
 		batch := s.env.Journal.Take()
 		if len(batch) > stepBytes+scanSlack {
 			t.Fatalf("step %d has %d bytes", step, len(batch))
@@ -46,8 +46,8 @@ func TestEveryStepOfACheckpointIsBounded(t *testing.T) {
 	}
 	after := replayFrames(t, frames)
 	settleBulk(after, entries)
-	if keys, _, _ := after.store.Sizes(); keys != entries || after.hollow {
-		t.Errorf("%d of %d keys came back; hollow: %v", keys, entries, after.hollow)
+	if keys, _, _ := after.store.Sizes(); keys != entries || after.replaying.hollow {
+		t.Errorf("%d of %d keys came back; hollow: %v", keys, entries, after.replaying.hollow)
 	}
 }
 
@@ -55,20 +55,20 @@ func TestABrokenCheckpointIsDisownedWithoutRewritingIt(t *testing.T) {
 	s, _ := activeReplica()
 	takeBulk(s, 100)
 	s.env.Journal.Take()
-	s.BeginCheckpoint()
-	s.ContinueCheckpoint(50 * bulkValueBytes)
+	s.checkpoint.BeginCheckpoint()
+	s.checkpoint.ContinueCheckpoint(50 * bulkValueBytes)
 	frames := s.env.Journal.Take()
 
 	first := replayFrames(t, frames)
 	first.started = true
 	first.env.Journal.Take()
-	first.distrust()
+	first.replaying.distrust()
 	batch := first.env.Journal.Take()
 	if len(batch) > bulkValueBytes {
 		t.Errorf("the first batch has %d bytes", len(batch))
 	}
 	second := replayFrames(t, append(frames, batch...))
-	if second.hollow || second.id.Complete || second.origins[1].held() != (wire.Positions{}) || keysHeld(second) != keysHeld(first) || keysHeld(first) < 50 {
-		t.Errorf("hollow %v, complete %v, at %v with %d keys", second.hollow, second.id.Complete, second.origins[1].held(), keysHeld(second))
+	if second.replaying.hollow || second.id.Complete || second.origins[1].held() != (wire.Positions{}) || keysHeld(second) != keysHeld(first) || keysHeld(first) < 50 {
+		t.Errorf("hollow %v, complete %v, at %v with %d keys", second.replaying.hollow, second.id.Complete, second.origins[1].held(), keysHeld(second))
 	}
 }

@@ -15,11 +15,11 @@ type copyQueue struct {
 	// line has the replicas that began a copy from a neighbour, which may since have ended.
 	// They go one at a time. Every copy under way also carries all of its shard's new
 	// writes, and its steps stand on the link ahead of the neighbour's reports and replies.
-	line []*Replica
+	line []*copying
 }
 
 type heldCopy struct {
-	replica *Replica
+	source  *copySource
 	from    topology.NodeID
 	request wire.Copy
 	// since is when it came or last took a step, and step is the Scheduler's count then.
@@ -27,30 +27,30 @@ type heldCopy struct {
 	step  uint64
 }
 
-func (s *Replica) holdCopy(from topology.NodeID, m *wire.Copy) {
+func (s *copySource) holdCopy(from topology.NodeID, m *wire.Copy) {
 	q := &s.env.Repair
 	q.release(s, from)
 	q.held = append(q.held, heldCopy{s, from, *m, s.env.Mono, q.steps})
 }
 
-func (q *copyQueue) release(s *Replica, copier topology.NodeID) {
-	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.replica == s && h.from == copier })
+func (q *copyQueue) release(s *copySource, copier topology.NodeID) {
+	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.source == s && h.from == copier })
 }
 
 // dropHeldCopies refuses the requests that wait, so that their copiers turn elsewhere at once.
-func (s *Replica) dropHeldCopies() {
+func (s *copySource) dropHeldCopies() {
 	q := &s.env.Repair
 	for _, h := range q.held {
-		if h.replica == s {
+		if h.source == s {
 			s.send(h.from, &wire.State{Step: h.request.Step})
 		}
 	}
-	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.replica == s })
+	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.source == s })
 }
 
 // due reports whether the next step may go, or can wait no longer.
 func (h *heldCopy) due() bool {
-	env := h.replica.env
+	env := h.source.env
 	if env.Mono-h.since >= holdAtMost {
 		return true
 	}
@@ -60,7 +60,7 @@ func (h *heldCopy) due() bool {
 
 // send sends one step. If the link is down, the copier starts over when it is back.
 func (h *heldCopy) send() {
-	s := h.replica
+	s := h.source
 	h.since = s.env.Mono
 	if s.env.Out.Room(h.from) < 0 || !s.sendStep(h.from, &h.request) {
 		s.env.Repair.release(s, h.from)
@@ -69,7 +69,7 @@ func (h *heldCopy) send() {
 
 // payForStep charges a step of a copy to the Scheduler. One that stands in for a backlog
 // has the whole share, as that would, since replicas must converge within a second.
-func (s *Replica) payForStep(copier topology.NodeID, request *wire.Copy, cost int64) {
+func (s *copySource) payForStep(copier topology.NodeID, request *wire.Copy, cost int64) {
 	s.env.spendShare(copier, cost)
 	if request.Backlog {
 		return
@@ -83,19 +83,19 @@ func (s *Replica) payForStep(copier topology.NodeID, request *wire.Copy, cost in
 // urgent reports whether a copier is in another region, or replaces a replica that is
 // gone. Neither passes its clients' reads to the source meanwhile, as a node that has
 // restarted does, and a group that is rebuilt has been a replica short for long enough.
-func (s *Replica) urgent(copier topology.NodeID) bool {
+func (s *copySource) urgent(copier topology.NodeID) bool {
 	if copier.Region() != s.home {
 		return true
 	}
 	group := s.env.Map.Group(s.home, s.shard)
 	j, _, found := group.Find(copier)
-	return found && group[j].Holder.Node != copier && s.absent()&(1<<j) != 0
+	return found && group[j].Holder.Node != copier && s.neighbours.absent()&(1<<j) != 0
 }
 
 // lineUp is for a copy that begins.
-func (s *Replica) lineUp() {
+func (s *copying) lineUp() {
 	q := &s.env.Repair
-	q.line = slices.DeleteFunc(q.line, func(other *Replica) bool { return other == s || other.source == 0 })
+	q.line = slices.DeleteFunc(q.line, func(other *copying) bool { return other == s || other.source == 0 })
 	if s.source.Region() == s.home {
 		q.line = append(q.line, s)
 	}
@@ -103,7 +103,7 @@ func (s *Replica) lineUp() {
 
 // first returns the replica whose turn it is to copy from source, or nil. Active replicas
 // wait only for each other, since their whole region's view of another may wait for them.
-func (q *copyQueue) first(source topology.NodeID, active bool) *Replica {
+func (q *copyQueue) first(source topology.NodeID, active bool) *copying {
 	for _, s := range q.line {
 		if s.source == source && (s.phase == wire.Active) == active {
 			return s
@@ -112,7 +112,7 @@ func (q *copyQueue) first(source topology.NodeID, active bool) *Replica {
 	return nil
 }
 
-func (s *Replica) hasTurn() bool {
+func (s *copying) hasTurn() bool {
 	first := s.env.Repair.first(s.source, s.phase == wire.Active)
 	return first == nil || first == s
 }

@@ -61,10 +61,10 @@ func TestACopyEndsWhenItsSourceMovesAwayWithTheRequestInHand(t *testing.T) {
 	source, _ := activeReplica()
 	far := topology.MakeID(1, 1)
 	copier.env.Out, source.env.Out = &linkTo{from: copier.env.Self, to: source}, &linkTo{from: far, to: copier}
-	if copier.beginCopy(far, 1); len(source.env.Repair.held) != 1 {
+	if copier.copying.beginCopy(far, 1); len(source.env.Repair.held) != 1 {
 		t.Fatal("the source holds no request")
 	}
-	if source.Close(); copier.source != 0 {
+	if source.Close(); copier.copying.source != 0 {
 		t.Error("the copier still waits for it")
 	}
 }
@@ -74,7 +74,7 @@ func TestStepsThatBringNothingCostFewRoundTrips(t *testing.T) {
 	const stepBytes, steps = 32 << 10, 100
 	s, _ := activeReplica()
 	for seq := range uint64(steps * stepBytes / skipBytes) {
-		s.take(1, 0, &loggedAt(seq+1).Run)
+		s.intake.take(1, 0, &loggedAt(seq+1).Run)
 	}
 	out := &narrowLink{room: 1}
 	s.env.Out = out
@@ -101,10 +101,10 @@ func TestAFarCopyGivesWayToAPeerThatHasFinished(t *testing.T) {
 		s, _ := activeReplica()
 		far := topology.MakeID(1, 1)
 		s.env.Tuning.CopyBytes = 1
-		s.beginCopy(far, 1)
-		s.peers[1].progress.Watermark[1], s.peers[1].heard = s.watermark[1]+c.lead, s.env.Mono
-		s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Cursor: c.cursor, Records: []wire.KeyRecord{{Key: make([]byte, skipBytes)}}})
-		if goesOn := s.source == far; goesOn != c.goesOn {
+		s.copying.beginCopy(far, 1)
+		s.neighbours.peers[1].progress.Watermark[1], s.neighbours.peers[1].heard = s.watermark[1]+c.lead, s.env.Mono
+		s.Receive(far, &wire.State{Step: s.copying.request.Step, Life: 1, Cursor: c.cursor, Records: []wire.KeyRecord{{Key: make([]byte, skipBytes)}}})
+		if goesOn := s.copying.source == far; goesOn != c.goesOn {
 			t.Errorf("at cursor %d, with a peer %v ahead, the copy goes on: %t", c.cursor, c.lead.Duration(), goesOn)
 		}
 	}
@@ -115,11 +115,11 @@ func TestAFinishedFarCopyIsNotFollowedByAnother(t *testing.T) {
 	far, peer := topology.MakeID(1, 1), s.id.Members[1].Node
 	s.env.Mono += stamp.Second
 	s.env.TickDueAt = s.env.Mono
-	s.beginCopy(far, 1)
+	s.copying.beginCopy(far, 1)
 	s.Receive(peer, &wire.Append{Origin: 1, Epoch: s.origins[1].epoch, Gone: true, Runs: [topology.Replicas]wire.Run{{Prev: 9, Last: 9}}})
-	s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Marks: s.marks()})
-	if s.source != 0 {
-		t.Errorf("it copies from %v, and does not wait for the direct stream", s.source)
+	s.Receive(far, &wire.State{Step: s.copying.request.Step, Life: 1, Marks: s.marks()})
+	if s.copying.source != 0 {
+		t.Errorf("it copies from %v, and does not wait for the direct stream", s.copying.source)
 	}
 }
 
@@ -130,13 +130,13 @@ func TestActiveReplicasTakeTurnsToCopyFromANeighbour(t *testing.T) {
 	second.env, joiner.env, joiner.phase = first.env, first.env, wire.Taking
 	peer := first.id.Members[1].Node
 	for _, s := range []*Replica{joiner, first, second} {
-		s.beginCopy(peer, wholeCopy)
+		s.copying.beginCopy(peer, wholeCopy)
 	}
-	if joiner.askedAt == 0 || first.askedAt == 0 || second.askedAt != 0 {
-		t.Fatalf("they asked at %d, %d and %d", joiner.askedAt, first.askedAt, second.askedAt)
+	if joiner.copying.askedAt == 0 || first.copying.askedAt == 0 || second.copying.askedAt != 0 {
+		t.Fatalf("they asked at %d, %d and %d", joiner.copying.askedAt, first.copying.askedAt, second.copying.askedAt)
 	}
-	first.Receive(peer, &wire.State{Step: first.request.Step, Life: 1, Marks: first.marks()})
-	if second.askedAt == 0 {
+	first.Receive(peer, &wire.State{Step: first.copying.request.Step, Life: 1, Marks: first.marks()})
+	if second.copying.askedAt == 0 {
 		t.Error("the second still waits, though the first has finished")
 	}
 }

@@ -23,7 +23,7 @@ func takeBulk(s *Replica, n int) {
 		m := loggedAt(s.origins[1].logs[0].firm + 1)
 		e := m.Run.Entries[0]
 		e.Own(e.Key, make([]byte, bulkValueBytes))
-		s.take(1, 0, &m.Run)
+		s.intake.take(1, 0, &m.Run)
 	}
 }
 
@@ -66,7 +66,7 @@ func TestEveryStepOfACopyIsBounded(t *testing.T) {
 		case step > 5 && step < 9:
 			limit += maxLoggedBytes
 		}
-		s.sendStep(s.id.Members[1].Node, &request)
+		s.copySource.sendStep(s.id.Members[1].Node, &request)
 		if out.state.Life == 0 || out.bytes > limit {
 			t.Fatalf("step %d has life %d and %d bytes", step, out.state.Life, out.bytes)
 		}
@@ -92,15 +92,15 @@ func TestACopyForOneRegionBringsRecordsThatWaitForRoom(t *testing.T) {
 	s := nearlyFull()
 	s.env.ArenaBytes = 0
 	record := mvcc.Record{Version: stamp.Version{Time: start}, Value: []byte("455")}
-	s.merge(&wire.State{Records: []wire.KeyRecord{{Key: []byte("seat"), Record: record}}})
+	s.copying.merge(&wire.State{Records: []wire.KeyRecord{{Key: []byte("seat"), Record: record}}})
 	logged := remoteEntry(start, 0, 1)
 	logged.Coordinator = 1
-	if s.hold(logged); s.spilled.Len() != 2 {
+	if s.intake.hold(logged); s.spilled.Len() != 2 {
 		t.Fatalf("%d of two values were spilled, with no room", s.spilled.Len())
 	}
 
 	home := uint8(1) << s.home
-	state, walk := s.newState(), s.walkUnsettled(home)
+	state, walk := s.copySource.newState(), s.walkUnsettled(home)
 	walkInto(state, &walk, 1<<20, home)
 	if len(state.Entries) != 0 || len(state.Records) != 1 || string(state.Records[0].Value) != "455" {
 		t.Errorf("the step has entries %v and records %v, want only the record", state.Entries, state.Records)

@@ -21,7 +21,7 @@ type dating struct {
 
 // tickDating notices when the clock leaps to that of another region. A smaller error
 // does no harm, since a group that is cut off waits farPatience before it is refounded.
-func (s *Replica) tickDating() {
+func (s *audit) tickDating() {
 	d, hides := &s.dating, s.gate.Loss(s.home).Hides
 	if hides == 0 || s.env.Now == 0 {
 		return
@@ -42,7 +42,7 @@ func (s *Replica) tickDating() {
 
 // checkDate takes the word of a replica that still follows an earlier epoch. That is
 // what tells, if the clock was put right while the whole group was down.
-func (s *Replica) checkDate(epoch uint64, watermark stamp.Time) {
+func (s *audit) checkDate(epoch uint64, watermark stamp.Time) {
 	if o := s.local(); epoch != 0 && epoch != o.epoch && s.gate.Loss(s.home).Hides != 0 && watermark > datedAt(s.gate.Loss(s.home)) && epoch < uint64(s.gate.Loss(s.home).At) {
 		s.misdated()
 	}
@@ -56,7 +56,7 @@ func datedAt(loss *wire.Loss) stamp.Time {
 	return loss.At
 }
 
-func (s *Replica) misdated() {
+func (s *audit) misdated() {
 	s.dating.wrong = true
 	if s.phase == wire.Active {
 		s.noteFork(s.home)
@@ -65,18 +65,18 @@ func (s *Replica) misdated() {
 
 // mustRedate reports whether the last loss was misdated, or may have been. Once every
 // other region has answered, that is known.
-func (s *Replica) mustRedate() bool {
-	s.tickDating()
-	for i := range s.answers {
-		if a := &s.answers[i]; s.dating.unchecked && a.node.Region() != s.home {
-			s.checkDate(a.Marks[s.home].Epoch, a.Marks[s.home].Watermark)
+func (s *refounding) mustRedate() bool {
+	s.audit.tickDating()
+	for i := range s.inquiry.answers {
+		if a := &s.inquiry.answers[i]; s.audit.dating.unchecked && a.node.Region() != s.home {
+			s.audit.checkDate(a.Marks[s.home].Epoch, a.Marks[s.home].Watermark)
 		}
 	}
-	return s.dating.wrong || s.dating.unchecked && !s.heardEveryFarReplica()
+	return s.audit.dating.wrong || s.audit.dating.unchecked && !s.inquiry.heardEveryFarReplica()
 }
 
 // redate returns the loss of a refounding, mended if the one before it must be dated anew.
-func (s *Replica) redate(loss wire.Loss) wire.Loss {
+func (s *refounding) redate(loss wire.Loss) wire.Loss {
 	if s.mustRedate() {
 		loss.Hides, loss.Recovered, loss.Until = loss.At, min(loss.Recovered, s.gate.Loss(s.home).Recovered), 0
 		loss.Spares = 0

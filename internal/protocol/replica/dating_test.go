@@ -26,14 +26,14 @@ func TestASecondRefoundingHidesMoreOnlyIfTheFirstMayBeMisdated(t *testing.T) {
 		s.env.Map.Regions[1] = &topology.Region{Groups: []topology.Group{{{Holder: topology.Claim{Node: far}}}}}
 		s.local().epoch = uint64(first)
 		s.gate.NoteLoss(s.home, wire.Loss{At: first, Hides: first})
-		s.tickDating()
+		s.audit.tickDating()
 		s.deactivate()
 		if s.env.Now += story.leap; story.answered {
 			a := answer{node: far}
 			a.Marks[s.home] = wire.Mark{Epoch: firstEpoch, Watermark: story.watermark}
-			s.answers = append(s.answers, a)
+			s.inquiry.answers = append(s.inquiry.answers, a)
 		}
-		if got := s.redate(wire.Loss{At: start, Hides: first}).Hides; got != story.hides {
+		if got := s.refounding.redate(wire.Loss{At: start, Hides: first}).Hides; got != story.hides {
 			t.Errorf("%s: it hides up to %d, want %d", name, got, story.hides)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 func settleAll(s *Replica) {
 	s.store.Horizon.Merge(&stamp.Vector{start + ms, start + ms})
-	s.refill()
+	s.intake.refill()
 	s.store.Settle(math.MaxInt)
 }
 
@@ -23,7 +23,7 @@ func evictAll(t *testing.T, s *Replica) {
 	t.Helper()
 	settleAll(s)
 	goal := mvcc.Goal{Excess: math.MaxInt32, TombstoneBytes: math.MaxInt32}
-	if out := mvcc.NewReclaimer(scratch.InMemory(), true).Reclaim([]*mvcc.Store{s.Store()}, goal); out.Evicted == 0 {
+	if out := mvcc.NewReclaimer(scratch.InMemory(), true).Reclaim([]*mvcc.Store{s.upkeep.Store()}, goal); out.Evicted == 0 {
 		t.Fatal("nothing was evicted")
 	}
 }
@@ -32,9 +32,9 @@ func evictAll(t *testing.T, s *Replica) {
 func copySettled(t *testing.T, s, source *Replica, scope int) {
 	t.Helper()
 	from := topology.MakeID(0, 2)
-	s.beginCopy(from, scope)
-	state := source.newState()
-	state.Step, state.Life = s.request.Step, 1
+	s.copying.beginCopy(from, scope)
+	state := source.copySource.newState()
+	state.Step, state.Life = s.copying.request.Step, 1
 	source.scanInto(state, 0, math.MaxInt, 0)
 	var w wire.Writer
 	w.Put(0, state)
@@ -55,13 +55,13 @@ func TestAnEvictionTakesNoValueFromAnotherReplica(t *testing.T) {
 			return e
 		}
 		source, _ := activeReplica()
-		source.admit(entry())
+		source.intake.admit(entry())
 		evictAll(t, source)
 		for name, c := range map[string]struct{ before, after func(*Replica) }{
-			"settled":      {before: func(s *Replica) { s.admit(entry()); settleAll(s) }},
-			"unsettled":    {before: func(s *Replica) { s.admit(entry()) }},
+			"settled":      {before: func(s *Replica) { s.intake.admit(entry()); settleAll(s) }},
+			"unsettled":    {before: func(s *Replica) { s.intake.admit(entry()) }},
 			"on disk":      {before: func(s *Replica) { s.spilled.Add(entry()) }},
-			"still to get": {after: func(s *Replica) { s.admit(entry()) }},
+			"still to get": {after: func(s *Replica) { s.intake.admit(entry()) }},
 		} {
 			for _, scope := range []int{wholeCopy, 1} {
 				s, _ := activeReplica()

@@ -16,8 +16,8 @@ func TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere(t *testing.T)
 		evicts, want bool
 		prepare      func(*Replica)
 	}{
-		"evicted":                      {evicts: true, want: true, prepare: func(s *Replica) { s.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
-		"evicted before its copy":      {want: true, prepare: func(s *Replica) { s.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
+		"evicted":                      {evicts: true, want: true, prepare: func(s *Replica) { s.intake.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
+		"evicted before its copy":      {want: true, prepare: func(s *Replica) { s.intake.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
 		"perhaps evicted long ago":     {want: true, prepare: func(s *Replica) { s.store.HasEvicted = true }},
 		"where nothing is evicted yet": {evicts: true, prepare: func(*Replica) {}},
 		"never written":                {prepare: func(*Replica) {}},
@@ -27,7 +27,7 @@ func TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere(t *testing.T)
 		"deleted": {evicts: true, prepare: func(s *Replica) {
 			e := remoteEntry(start, 0, 0)
 			e.Flags = mvcc.Dead
-			s.admit(e)
+			s.intake.admit(e)
 			settleAll(s)
 		}},
 	} {
@@ -35,7 +35,7 @@ func TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere(t *testing.T)
 		s.env.Reclaimer = mvcc.NewReclaimer(scratch.InMemory(), c.evicts)
 		c.prepare(s)
 		s.purged, s.watermark = start-stamp.Second, stamp.Vector{start + ms, start + ms}
-		value := s.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Versions: true}).Values[0]
+		value := s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Versions: true}).Values[0]
 		if value.Found || value.Retained != c.want {
 			t.Errorf("%s: the read gives %+v", name, value)
 		}
@@ -62,7 +62,7 @@ func TestSuchAnExpiryDeletesOnlyWhatItsReplicaHadHad(t *testing.T) {
 		s, _ := activeReplica()
 		c.prepare(s)
 		s.purged, s.watermark = line+s.env.Tuning.Grace, stamp.Vector{start + ms, start + ms}
-		outline := s.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Versions: true}).Values[0].Outline
+		outline := s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Versions: true}).Values[0].Outline
 		for _, written := range []stamp.Time{c.lastGone - stamp.Second, c.lastGone, c.lastGone + 2} {
 			for first := range 2 {
 				entries := []*mvcc.Entry{remoteEntry(written, 0, 3), remoteEntry(start, 0, 0)}
@@ -84,7 +84,7 @@ func settledFrom(entries ...*mvcc.Entry) mvcc.Record {
 func settleEach(s *Replica, entries ...*mvcc.Entry) mvcc.Record {
 	for _, e := range entries {
 		e.Coordinator = 1
-		s.admit(e)
+		s.intake.admit(e)
 		settleAll(s)
 	}
 	key := []byte("fare")

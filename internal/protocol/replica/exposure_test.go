@@ -13,13 +13,13 @@ func coordinateAt(s *Replica, now stamp.Time) *mvcc.Entry {
 	s.env.Now = now
 	e := &mvcc.Entry{Record: mvcc.Record{Version: stamp.Version{Time: now}}}
 	e.Own([]byte("fare"), []byte("455"))
-	s.coordinate(e)
-	s.writers = append(s.writers, writer{seq: e.Seq})
+	s.group.coordinate(e)
+	s.acks.writers = append(s.acks.writers, writer{seq: e.Seq})
 	return e
 }
 
 func showsAtOnce(s *Replica, e *mvcc.Entry, req *wire.Request) bool {
-	return s.secure(showEntry(s, e, req).Shown)
+	return s.exposure.secure(showEntry(s, e, req).Shown)
 }
 
 // oneEntry is a store that shows the same entry at any view.
@@ -35,9 +35,9 @@ func (o oneEntry) Find(uint64, []byte, *mvcc.View) (mvcc.Record, *mvcc.Entry) {
 // showEntry returns a read that has found e, whatever the watermark.
 func showEntry(s *Replica, e *mvcc.Entry, req *wire.Request) *Reading {
 	rd := new(Reading)
-	s.standingFor(req, &rd.standing)
+	s.reads.standingFor(req, &rd.standing)
 	rd.standing.Watermark.Merge(&req.Cut)
-	rd.Open(&rd.standing, oneEntry{&s.held, e}, (*owner)(s), req)
+	rd.Open(&rd.standing, oneEntry{&s.held, e}, (*owner)(&s.reads), req)
 	rd.Show(e.Hash, e.Key)
 	return rd
 }
@@ -59,11 +59,11 @@ func TestNoOtherEntryPassesForASessionsOwn(t *testing.T) {
 		if before {
 			other = coordinateAt(s, late)
 		}
-		if s.commit(own.Seq, late); !before {
+		if s.group.commit(own.Seq, late); !before {
 			other = coordinateAt(s, late)
 		}
-		s.commit(other.Seq, late)
-		ack := s.heldAcks.acks[0]
+		s.group.commit(other.Seq, late)
+		ack := s.acks.pending[0]
 		if showsAtOnce(s, other, &wire.Request{Verb: wire.Read, Cut: stamp.Vector{ack.safe}, Own: wire.Own{Log: ack.log + 1}}) {
 			t.Errorf("%s: it is shown, though only two replicas have it", name)
 		}
@@ -73,7 +73,7 @@ func TestNoOtherEntryPassesForASessionsOwn(t *testing.T) {
 func TestOnlyAReadsCutNamesTheSessionsOwnEntry(t *testing.T) {
 	s, _ := activeReplica()
 	e := coordinateAt(s, start+ms)
-	s.commit(e.Seq, 0)
+	s.group.commit(e.Seq, 0)
 	for verb, want := range map[wire.Verb]bool{wire.Read: true, wire.Snapshot: false} {
 		if showsAtOnce(s, e, &wire.Request{Verb: verb, Cut: stamp.Vector{e.From}, Own: wire.Own{Log: 1}}) != want {
 			t.Errorf("verb %d shows it at once: %t", verb, !want)
@@ -83,8 +83,8 @@ func TestOnlyAReadsCutNamesTheSessionsOwnEntry(t *testing.T) {
 
 func TestARestartsRecordCoversAStampPastTheCeiling(t *testing.T) {
 	s, _ := activeReplica()
-	e := coordinateAt(s, s.Ceiling()+ms)
-	s.commit(e.Seq, 0)
+	e := coordinateAt(s, s.journal.Ceiling()+ms)
+	s.group.commit(e.Seq, 0)
 	s.env.HearRestarts(wire.Restarts{{Name: start}})
 	if !s.env.Restarts.Restarts.Gave(0, e.Safe) {
 		t.Error("the writer's token would be taken for one of a lost history")
@@ -95,7 +95,7 @@ func TestACommitIsJournalledBeforeItsReply(t *testing.T) {
 	s, _ := activeReplica()
 	e := coordinateAt(s, start+ms)
 	s.env.Promised = false
-	if s.commit(e.Seq, 0); !s.env.Promised {
+	if s.group.commit(e.Seq, 0); !s.env.Promised {
 		t.Error("output may leave before the commit is in the journal")
 	}
 }

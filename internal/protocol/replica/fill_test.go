@@ -23,8 +23,8 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 	}
 	deleted, wroteAt := stamp.Version{Time: start - 10*ms}, start-15*ms
 	source, _ := activeReplica()
-	source.admit(entry(0, deleted.Time, mvcc.Record{Version: deleted, Flags: mvcc.Dead}))
-	source.admit(entry(1, wroteAt, mvcc.Record{Version: stamp.Version{Time: wroteAt}, Value: []byte("455")}))
+	source.intake.admit(entry(0, deleted.Time, mvcc.Record{Version: deleted, Flags: mvcc.Dead}))
+	source.intake.admit(entry(1, wroteAt, mvcc.Record{Version: stamp.Version{Time: wroteAt}, Value: []byte("455")}))
 	settle(source, stamp.Vector{deleted.Time, wroteAt})
 
 	for name, c := range map[string]struct {
@@ -43,13 +43,13 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 			miss.Seen.Raise(stamp.LogOf(1, 0), c.seen)
 			fill := entry(0, start, mvcc.NewFill(miss, start, nil, 0, 0))
 			if c.early {
-				s.admit(fill)
+				s.intake.admit(fill)
 			}
 			if c.settled {
 				settle(s, stamp.Vector{start})
 			}
 			if copySettled(t, s, source, scope); !c.early {
-				s.admit(fill)
+				s.intake.admit(fill)
 			}
 			settle(s, stamp.Vector{start, start})
 			if shown, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {

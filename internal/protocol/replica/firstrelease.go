@@ -19,14 +19,14 @@ func ofFirstRelease(all wire.Lineages) bool {
 }
 
 // servedByRelease reports whether the group has all its disks, and last served under the first release.
-func (s *Replica) servedByRelease(a, b *answer) bool {
+func (s *inquiry) servedByRelease(a, b *answer) bool {
 	return s.keptDisks(a, b) && s.watermark[s.home] != 0 &&
 		ofFirstRelease(s.local().lineages()) && ofFirstRelease(a.Lineages) && ofFirstRelease(b.Lineages)
 }
 
 // onlyKilled reports whether an operator has said that such a group lost nothing, and no disk says
 // otherwise. One that may have lost power counts as a copy.
-func (s *Replica) onlyKilled(a, b *answer) bool {
+func (s *inquiry) onlyKilled(a, b *answer) bool {
 	copied := s.gate.Doubts.Copied || a.Doubts.Copied || b.Doubts.Copied
 	return s.env.OnlyKilled && !copied && s.servedByRelease(a, b)
 }

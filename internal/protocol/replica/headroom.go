@@ -28,49 +28,18 @@ func (w *Window) admits(headroom int64) bool { return w.InFlight*topology.Replic
 
 // awaitsHeadroom reports whether a write must wait for memory. One that deletes, or
 // that will be refused as its shard is full, need not.
-func (s *Replica) awaitsHeadroom(req *wire.Request) bool {
+func (s *writes) awaitsHeadroom(req *wire.Request) bool {
 	if deletes(req) {
 		return false
 	}
-	full, headroom := s.shardMemory()
+	full, headroom := s.neighbours.shardMemory()
 	return !s.env.admits(headroom) && (!full || !grows(req))
 }
 
-// shardMemory reports whether any replica of the shard, in any region that is in
-// touch, is full, and returns the least headroom of any.
-func (s *Replica) shardMemory() (full bool, headroom int64) {
-	full, headroom = s.groupMemory()
-	for r := range s.remotes {
-		f := &s.origins[r].feed
-		full = full || f.far.Full && s.env.Mono-f.farAt < stamp.Second
-		// Writes that wait for a region when it is cut off go on before MaxHold.
-		if s.env.Mono-f.farAt < stillAfter {
-			headroom = min(headroom, f.far.Headroom)
-		}
-	}
-	return full, headroom
-}
-
-// groupMemory is shardMemory for this region alone.
-func (s *Replica) groupMemory() (full bool, headroom int64) {
-	full, headroom = s.env.Full, s.env.Headroom
-	for _, j := range s.others() {
-		p := &s.peers[j]
-		full = full || p.progress.Full && s.env.Mono-p.heard < stamp.Second
-		if p.reported && s.env.Mono-p.heard < silence {
-			headroom = min(headroom, p.progress.Headroom)
-		}
-	}
-	return full, headroom
-}
-
-// InFlight returns about the size of the own entries that a peer or another region has
-// yet to acknowledge. It leaves out silent ones and old entries, so that one which is
-// out or far behind stops nobody. The cap on logs bounds what such a peer is sent.
-func (s *Replica) InFlight() int64 {
+func (s *group) InFlight() int64 {
 	acked := s.own().last
 	for _, j := range s.others() {
-		if p := &s.peers[j]; s.env.Mono-p.heard < silence {
+		if p := &s.neighbours.peers[j]; s.env.Mono-p.heard < silence {
 			acked = min(acked, p.acked)
 		}
 	}

@@ -26,7 +26,7 @@ func TestAFenceDropsTheOldIncarnationsReports(t *testing.T) {
 	e := &mvcc.Entry{Seq: 1, From: closed}
 	e.Own([]byte("fare"), []byte("455"))
 	env.Now, env.Mono = start+4*MaxLead, start+4*MaxLead
-	s.followClock()
+	s.group.followClock()
 	s.Receive(newcomer, &wire.Sync{
 		Replica: 1, Inc: 2, ToInc: 1, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{e}}, Closed: closed, Held: wire.Positions{0, 1, 1},
 	})

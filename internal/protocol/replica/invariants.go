@@ -7,7 +7,7 @@ import (
 )
 
 // checkCommit asserts what must hold of a write as its coordinator commits it.
-func (s *Replica) checkCommit(e *mvcc.Entry) {
+func (s *group) checkCommit(e *mvcc.Entry) {
 	if !invariants.Enabled {
 		return
 	}
@@ -24,7 +24,7 @@ func (s *Replica) checkCommit(e *mvcc.Entry) {
 // checkAcknowledged asserts what must hold of the own entries that a peer is the first to
 // acknowledge, with stamps no later than late. The peer had promised to store nothing more
 // at or below the time that it had last reported closed.
-func (s *Replica) checkAcknowledged(p *peer, late stamp.Time) {
+func (s *group) checkAcknowledged(p *peer, late stamp.Time) {
 	own := s.own()
 	if !invariants.Enabled || p.acked <= own.firm || p.last.held[s.id.Replica] > own.firm {
 		return
@@ -35,7 +35,7 @@ func (s *Replica) checkAcknowledged(p *peer, late stamp.Time) {
 }
 
 // checkView asserts that a read can be answered rightly at a view.
-func (s *Replica) checkView(view *mvcc.View) {
+func (s *holdings) checkView(view *mvcc.View) {
 	// Versions under the horizon have replaced those that a lower view should show.
 	if invariants.Enabled && !view.At.Covers(&s.store.Horizon) {
 		invariants.Broken("shard %d reads at %v, under its horizon %v", s.shard, view.At, s.store.Horizon)
@@ -43,7 +43,7 @@ func (s *Replica) checkView(view *mvcc.View) {
 }
 
 // checkUpkeep asserts what must hold between one step of upkeep and the next.
-func (s *Replica) checkUpkeep() {
+func (s *upkeep) checkUpkeep() {
 	if !invariants.Enabled {
 		return
 	}

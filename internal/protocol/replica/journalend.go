@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -18,7 +16,7 @@ import (
 // all of the group's writes up to the earliest of their ends.
 
 // noteLogged takes an entry that goes into the journal, or comes out of it.
-func (s *Replica) noteLogged(e *mvcc.Entry) {
+func (s *journal) noteLogged(e *mvcc.Entry) {
 	if e.Origin == s.home {
 		s.env.loggedPast = max(s.env.loggedPast, e.Deps[s.home])
 	}
@@ -26,11 +24,11 @@ func (s *Replica) noteLogged(e *mvcc.Entry) {
 
 // journalEnd returns a time that the replica's next write must be stamped above. The
 // ceiling keeps a peer's wrong clock from moving stamps far.
-func (s *Replica) journalEnd() stamp.Time { return min(s.env.loggedPast, s.ceiling) }
+func (s *journal) journalEnd() stamp.Time { return min(s.env.loggedPast, s.ceiling) }
 
 // replayJournalEnd works out wire.Answer.Coordinated. Only a replica that was active
 // has what its predecessors coordinated, and a refounding drops what is uncommitted.
-func (s *Replica) replayJournalEnd() {
+func (s *journal) replayJournalEnd() {
 	if s.history.end != (wire.End{}) || !s.id.Complete {
 		s.coordinated = s.history.end.Coordinated
 		return
@@ -39,12 +37,4 @@ func (s *Replica) replayJournalEnd() {
 	if own := s.own(); own.last > own.firm {
 		s.coordinated = min(s.coordinated, own.after(own.firm)[0].From-1)
 	}
-}
-
-// gatheredThrough returns a time up to which the three disks gave the founder every write.
-func (s *Replica) gatheredThrough(a, b *answer) stamp.Time {
-	if !s.keptDisks(a, b) || !slices.Contains(s.gathered, a.node) || !slices.Contains(s.gathered, b.node) {
-		return 0
-	}
-	return min(s.coordinated, a.Coordinated, b.Coordinated)
 }

@@ -29,12 +29,12 @@ func TestALateChangeOfTTLRepeatsNoValueWhoseTombstoneMayBePurged(t *testing.T) {
 	} {
 		s, _ := activeReplica()
 		for _, e := range c.held {
-			s.admit(e)
+			s.intake.admit(e)
 		}
 		s.closed = start
 		value := mvcc.Record{Version: stamp.Version{Time: old}, Value: []byte("12A")}
 		req := &wire.Request{Verb: wire.Write, Step: wire.ApplyStep, Keys: [][]byte{[]byte("fare")}, Record: mvcc.Retimed(&value, id, start+stamp.Second)}
-		logged := s.screenApply(req) == nil
+		logged := s.writes.screenApply(req) == nil
 		if logged != c.logged || logged && (len(req.Record.Value) > 0) != c.value || mvcc.AppliedAs(&req.Record) != id {
 			t.Errorf("with the value %s: logged %v, as %+v", name, logged, req.Record)
 		}
@@ -46,11 +46,11 @@ func TestAChangeOfTTLIsNotRefusedForAFillThatItsReadDidNotShow(t *testing.T) {
 	s, _ := activeReplica()
 	read, hidden := remoteEntry(start-2*ms, mvcc.Filled, 3), remoteEntry(start-ms, mvcc.Filled, 3)
 	read.Version.Time, hidden.Version.Time = start-9*stamp.Second, start-8*stamp.Second
-	s.admit(read)
-	s.admit(hidden)
+	s.intake.admit(read)
+	s.intake.admit(hidden)
 	s.closed = start
 	req := &wire.Request{Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{start, read.From}}
-	if ok, _ := s.mayRepeat(req, read.Version); !ok {
+	if ok, _ := s.versions.mayRepeat(req, read.Version); !ok {
 		t.Error("it was refused")
 	}
 }

@@ -56,7 +56,7 @@ func (l *leads) ceiling(at stamp.Time) stamp.Time {
 }
 
 // versionCeiling is that of its leads, unless its clock has just leapt or is behind its peers'.
-func (s *Replica) versionCeiling(at stamp.Time) stamp.Time {
+func (s *versions) versionCeiling(at stamp.Time) stamp.Time {
 	if s.leads.leapt(s.env.Now, s.env.Mono) || s.closed > s.env.Present() {
 		return stamp.Never
 	}

@@ -27,7 +27,7 @@ func TestACeilingCoversEveryEarlierWrite(t *testing.T) {
 
 func TestATombstoneOnDiskPassesForNoWriteOfAnotherKey(t *testing.T) {
 	s := nearlyFull()
-	s.admit(remoteEntry(start+1, mvcc.Dead, 0))
+	s.intake.admit(remoteEntry(start+1, mvcc.Dead, 0))
 	settleAll(s)
 	s.store.Limits.Expired = start + 10*stamp.Second
 	mvcc.NewReclaimer(scratch.InMemory(), false).Reclaim([]*mvcc.Store{s.store}, mvcc.Goal{})
@@ -35,7 +35,7 @@ func TestATombstoneOnDiskPassesForNoWriteOfAnotherKey(t *testing.T) {
 		t.Fatal("nothing moved to disk")
 	}
 	for key, want := range map[string]stamp.Time{"seat": start - ms, "fare": start + 1} {
-		if got, _, _ := s.highestVersion(keyspace.Hash([]byte(key)), []byte(key), start-ms); got.Time != want {
+		if got, _, _ := s.versions.highestVersion(keyspace.Hash([]byte(key)), []byte(key), start-ms); got.Time != want {
 			t.Errorf("a write of the %s must beat %d, not %d", key, got.Time, want)
 		}
 	}
@@ -47,8 +47,8 @@ func TestAReplicaWhoseClockIsInDoubtGivesNoCeiling(t *testing.T) {
 		"is behind its peers": func(s *Replica) { s.closed = s.env.Now + 30*ms },
 	} {
 		s, _ := activeReplica()
-		s.leads.tick(s.env.Now, s.env.Mono)
-		if change(s); s.versionCeiling(start) != stamp.Never {
+		s.versions.leads.tick(s.env.Now, s.env.Mono)
+		if change(s); s.versions.versionCeiling(start) != stamp.Never {
 			t.Errorf("one that %s gives a ceiling", name)
 		}
 	}

@@ -29,7 +29,7 @@ type loadLease struct {
 // Loads that overlap cancel each other if their bytes differ, and each then prompts another. So
 // after a clash there is one load at a time. No lease ends early, and the lowest of the regions
 // that clashed loads first. The others wait for its fill, in case it still has callers.
-func (s *Replica) givesTurn(hash, loader uint64, missed stamp.Version, clash mvcc.Clash) bool {
+func (s *reads) givesTurn(hash, loader uint64, missed stamp.Version, clash mvcc.Clash) bool {
 	// Its load may be slower than the one that was timed. One term is for its last lease to
 	// lapse, and one for its fill's way here.
 	last := clash.Filled.Max()

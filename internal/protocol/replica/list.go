@@ -15,7 +15,7 @@ import (
 // A cursor is a position in hash order, so the steps of a listing may go to
 // different replicas. Each step covers all of its range, settled or not, since the
 // replicas settle a key at different times.
-func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
+func (s *versions) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
 	met := map[string]bool{}
 	add := func(hash uint64, key []byte) {
 		if met[string(key)] {
@@ -51,7 +51,7 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 
 // answerCount answers a wire.Count. It counts the keys that have a value, expired or not, and takes
 // no account of spilled entries, which it would have to read from disk.
-func (s *Replica) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
+func (s *versions) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
 	if upTo == 0 {
 		reply.Cursor = uint64(s.store.Count(view))
 		return

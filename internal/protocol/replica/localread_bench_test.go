@@ -17,7 +17,7 @@ func BenchmarkLocalRead(b *testing.B) {
 	req, rd := &wire.Request{Verb: wire.Read, Keys: [][]byte{key}, Hash: keyspace.Hash(key), Cut: stamp.Vector{start}}, new(Reading)
 	b.ReportAllocs()
 	for b.Loop() {
-		if reply := s.LocalRead(req, rd); reply == nil || !reply.Values[0].Found {
+		if reply := s.reads.LocalRead(req, rd); reply == nil || !reply.Values[0].Found {
 			b.Fatalf("the reply is %+v", reply)
 		}
 	}

@@ -26,7 +26,7 @@ func TestNoMarkIsDroppedWhenRegionsMeet(t *testing.T) {
 			e.Own(key, nil)
 			s.store.Add(e)
 		}
-		for s.env.Now += stamp.Second; s.screenMark(key) == wire.OK; {
+		for s.env.Now += stamp.Second; s.writes.screenMark(key) == wire.OK; {
 			mark(0)
 		}
 		for i := range marks * (regions - 1) {

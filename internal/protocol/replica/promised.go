@@ -33,7 +33,7 @@ func (w *syncedWatermark) durable(syncs *disk.Syncs) stamp.Vector {
 }
 
 // promisedWatermark returns the watermark as far as it counts towards the cut.
-func (s *Replica) promisedWatermark() stamp.Vector {
+func (s *journal) promisedWatermark() stamp.Vector {
 	if !s.env.Syncs.Always {
 		return s.watermark
 	}
@@ -41,13 +41,4 @@ func (s *Replica) promisedWatermark() stamp.Vector {
 	promised.Limit(&s.watermark)
 	promised[s.home] = s.watermark[s.home]
 	return promised
-}
-
-// vouchedWatermark is promisedWatermark, but zero while the group has a gap, since the cut may
-// not stop inside that.
-func (s *Replica) vouchedWatermark() stamp.Vector {
-	if _, gap := s.Reach(); gap.Open() {
-		return stamp.Vector{}
-	}
-	return s.promisedWatermark()
 }

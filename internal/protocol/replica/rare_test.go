@@ -16,8 +16,8 @@ func TestABrokenCheckpointOfOtherRegionsWritesIsHollow(t *testing.T) {
 	takeBulk(s, 100)
 	s.local().epoch = 0 // it has yet to join its group
 	s.env.Journal.Take()
-	s.BeginCheckpoint()
-	if after := replayFrames(t, s.env.Journal.Take()); !after.hollow {
+	s.checkpoint.BeginCheckpoint()
+	if after := replayFrames(t, s.env.Journal.Take()); !after.replaying.hollow {
 		t.Errorf("it claims %v, with %d keys", after.origins[1].held(), keysHeld(after))
 	}
 }
@@ -26,7 +26,7 @@ func TestASalvageRepeatsNothingThatWasLoggedAfterTheLoss(t *testing.T) {
 	for from, want := range map[stamp.Time]uint64{start - 1: 1, start + 1: 0} {
 		s, _ := activeReplica()
 		s.env.Tuning.CopyBytes = 1 << 10
-		s.setMark(1, &wire.Mark{Epoch: uint64(start), Loss: wire.Loss{At: start, Epoch: firstEpoch}})
+		s.copying.setMark(1, &wire.Mark{Epoch: uint64(start), Loss: wire.Loss{At: start, Epoch: firstEpoch}})
 		e := &mvcc.Entry{From: from, Safe: from, Origin: 1, Coordinator: 1, Record: mvcc.Record{Version: stamp.Version{Time: start - 1}}}
 		e.Own([]byte("fare"), nil)
 		copyStep(s, wire.State{Marks: wire.Marks{1: {Epoch: uint64(start)}}, Strays: wire.Epochs{1: firstEpoch}, Entries: []*mvcc.Entry{e}})
@@ -41,12 +41,12 @@ func TestAFormerHolderProvesNoFork(t *testing.T) {
 	for known, want := range map[topology.NodeID]bool{holder: true, successor: false} {
 		s, _ := activeReplica()
 		s.deactivate()
-		s.left = wire.Mark{Epoch: s.local().epoch, Held: wire.Positions{3}}
+		s.joining.left = wire.Mark{Epoch: s.local().epoch, Held: wire.Positions{3}}
 		a, b := &answer{node: holder}, &answer{node: third}
 		a.Replica, b.Replica = 1, 2
 		a.Marks[s.home].Epoch = s.local().epoch
 		a.Members[2].Node, b.Members[1].Node = third, known
-		if forked := s.outlived(a, b); forked != want {
+		if forked := s.joining.outlived(a, b); forked != want {
 			t.Errorf("with node %d known as the holder, forked is %t", known, forked)
 		}
 	}
@@ -64,10 +64,10 @@ func TestAnEmptyCopyFromAnotherRegionBringsNoHorizon(t *testing.T) {
 	} {
 		s, _ := activeReplica()
 		far := topology.MakeID(1, 1)
-		s.beginCopy(far, wholeCopy)
+		s.copying.beginCopy(far, wholeCopy)
 		step := story.step
-		step.Step, step.Life, step.Horizon[1] = s.request.Step, 1, start
-		if s.onState(far, &step); s.Horizon(1) != story.want {
+		step.Step, step.Life, step.Horizon[1] = s.copying.request.Step, 1, start
+		if s.copying.onState(far, &step); s.Horizon(1) != story.want {
 			t.Errorf("%s: the horizon is %d, want %d", name, s.Horizon(1), story.want)
 		}
 	}
@@ -77,11 +77,11 @@ func TestTheNextRegionsCopyBeginsAsOneEnds(t *testing.T) {
 	s, _ := activeReplica()
 	first, second := topology.MakeID(1, 1), topology.MakeID(2, 1)
 	for _, node := range []topology.NodeID{first, second} {
-		s.onAppend(node, &wire.Append{Origin: node.Region(), Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 5, Last: 5}}})
+		s.inbound.onAppend(node, &wire.Append{Origin: node.Region(), Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 5, Last: 5}}})
 	}
-	s.onState(first, &wire.State{Step: s.request.Step, Life: 1})
-	if s.source != second {
-		t.Errorf("it copies from node %d, want %d", s.source, second)
+	s.copying.onState(first, &wire.State{Step: s.copying.request.Step, Life: 1})
+	if s.copying.source != second {
+		t.Errorf("it copies from node %d, want %d", s.copying.source, second)
 	}
 }
 
@@ -105,7 +105,7 @@ func remoteEntry(at stamp.Time, flags uint8, bytes int) *mvcc.Entry {
 func TestACopysRecordsLeaveRoomForItsEntries(t *testing.T) {
 	s := nearlyFull()
 	record := mvcc.Record{Version: stamp.Version{Time: start}, Value: make([]byte, bulkValueBytes)}
-	s.merge(&wire.State{
+	s.copying.merge(&wire.State{
 		Entries: []*mvcc.Entry{remoteEntry(start+1, 0, bulkValueBytes)},
 		Records: []wire.KeyRecord{{Key: []byte("seat"), Record: record}},
 	})
@@ -117,12 +117,12 @@ func TestACopysRecordsLeaveRoomForItsEntries(t *testing.T) {
 func TestADeleteMakesNoRoomUntilItHasSettled(t *testing.T) {
 	s := nearlyFull()
 	s.env.ArenaBytes = 0
-	s.hold(remoteEntry(start, mvcc.Dead, 0))
-	if s.hold(remoteEntry(start-1, 0, bulkValueBytes)); s.spilled.Len() != 1 {
+	s.intake.hold(remoteEntry(start, mvcc.Dead, 0))
+	if s.intake.hold(remoteEntry(start-1, 0, bulkValueBytes)); s.spilled.Len() != 1 {
 		t.Error("the value was let into a full arena")
 	}
 	s.store.Settle(1)
-	if s.hold(remoteEntry(start-1, 0, bulkValueBytes)); s.spilled.Len() != 1 {
+	if s.intake.hold(remoteEntry(start-1, 0, bulkValueBytes)); s.spilled.Len() != 1 {
 		t.Error("the value stays on disk after its tombstone has settled")
 	}
 }
@@ -157,9 +157,9 @@ func TestAReaderIsLiftedOnlyToATimeThatWasServed(t *testing.T) {
 func TestAWatermarkJustAfterTheDisksCountsThoughTheClockBeganEarlier(t *testing.T) {
 	for lead, refused := range map[stamp.Time]bool{step / 2: false, 2 * step: true} {
 		s, _ := activeReplica()
-		s.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: start, To: start + stamp.Second}}, Restarted: start - 5*ms})
+		s.audit.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: start, To: start + stamp.Second}}, Restarted: start - 5*ms})
 		s.gate.Vouch(start + lead)
-		if s.tickDoubts(); s.gate.Refused(s.home).Has(start+lead) != refused {
+		if s.audit.tickDoubts(); s.gate.Refused(s.home).Has(start+lead) != refused {
 			t.Errorf("%v after the disks, refused is %t", lead.Duration(), !refused)
 		}
 	}
@@ -179,7 +179,7 @@ func TestAWriteFromBeforeAnUnheardLossIsRefused(t *testing.T) {
 		s.env.Map.Regions[1], s.watermark[1] = &topology.Region{}, story.heard
 		req := &wire.Request{Verb: wire.Write, Era: era, Keys: [][]byte{[]byte("fare")}}
 		req.Record.Version.Time = story.born
-		if got := s.checkLimits(req); got != story.want {
+		if got := s.writes.checkLimits(req); got != story.want {
 			t.Errorf("%s: the outcome is %d, want %d", name, got, story.want)
 		}
 	}
@@ -189,10 +189,10 @@ func TestAnOlderSessionGetsLostFromTheFirstStepOfACopyAfterALoss(t *testing.T) {
 	s, _ := activeReplica()
 	far := topology.MakeID(1, 1)
 	s.env.Map.Regions[1] = &topology.Region{}
-	s.beginCopy(far, 1)
+	s.copying.beginCopy(far, 1)
 	freed := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start - 1}, Flags: mvcc.Dead}}
-	s.onState(far, &wire.State{
-		Step: s.request.Step, Life: 1, Cursor: 1, Records: []wire.KeyRecord{freed},
+	s.copying.onState(far, &wire.State{
+		Step: s.copying.request.Step, Life: 1, Cursor: 1, Records: []wire.KeyRecord{freed},
 		Marks: wire.Marks{1: {Epoch: uint64(start), Loss: wire.Loss{At: start, Hides: start}}},
 	})
 	if s.gate.Check(&wire.Request{Cut: stamp.Vector{start - 1}}) != recovery.Lost {

@@ -16,7 +16,7 @@ func TestAViewHoldsOnlyAsFarAsWasRecovered(t *testing.T) {
 	s.gate.NoteLoss(1, loss)
 	for era, want := range map[stamp.Time]stamp.Time{0: loss.Recovered, loss.At: loss.Recovered} {
 		req := &wire.Request{Verb: wire.Snapshot, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{start, loss.Recovered - ms}, Now: start, Era: era}
-		if reply := s.look(req); reply.Outcome != wire.OK || reply.Until[1] != want {
+		if reply := s.reads.look(req); reply.Outcome != wire.OK || reply.Until[1] != want {
 			t.Errorf("in era %d, the outcome is %v and the view holds until %d, want %d", era, reply.Outcome, reply.Until[1], want)
 		}
 	}

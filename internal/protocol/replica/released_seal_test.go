@@ -22,11 +22,11 @@ func TestAReleasedSealKeepsAllThatItShowed(t *testing.T) {
 		&wire.State{Entries: []*mvcc.Entry{fare}},
 		&wire.Meta{Marks: marks, Horizon: stamp.Vector{start - ms}},
 	} {
-		if err := s.Replay(m); err != nil {
+		if err := s.replaying.Replay(m); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if shown := s.holding(gone).Shown; shown > last {
+	if shown := s.retirement.holding(gone).Shown; shown > last {
 		t.Errorf("it would put the final time at %d, and the region's writes end at %d", shown, last)
 	}
 	s.env.Seal(&wire.Seals{Sealed: 1 << gone, Final: stamp.Vector{gone: last}})

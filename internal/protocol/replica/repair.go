@@ -8,6 +8,14 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
+// repair subscribes to the writes that the replica lacks.
+type repair struct {
+	repairUses
+
+	// needed is the most that a waiting read needs of each region.
+	needed stamp.Vector
+}
+
 // repairing is how a replica gets a region's writes when its direct stream fails it: from
 // a local peer, or by a detour through a counterpart in a third region.
 //
@@ -51,38 +59,14 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
 }
 
-// silent reports whether region r's direct stream has stopped delivering.
-func (s *Replica) silent(r stamp.Region) bool {
-	f := &s.origins[r].repairing
-	return s.env.TickDueAt-f.directAt > max(2*f.patience, silentAfter)
-}
-
-// silentRegions has a bit for each of those.
-func (s *Replica) silentRegions() (regions uint8) {
-	for r := range s.remotes {
-		if s.silent(r) {
-			regions |= 1 << r
-		}
-	}
-	return regions
-}
-
-// failing reports whether region r's direct stream has stopped, or soon will: a counterpart
-// that hears nothing from here is on a link that is about to time out. One that
-// is delivering an old backlog has only just come back.
-func (s *Replica) failing(r stamp.Region) bool {
-	f := &s.origins[r].feed
-	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && s.env.Now-f.direct < staleAfter
-}
-
-// repair asks neighbours for region r's writes, if its direct stream holds anybody up.
-func (s *Replica) repair(r stamp.Region) {
+// seek asks neighbours for region r's writes, if its direct stream holds anybody up.
+func (s *repair) seek(r stamp.Region) {
 	if s.takeFromCarrier(r) {
 		return
 	}
 	f, mine := &s.origins[r].repairing, s.watermark[r]
 	patience := f.patience
-	late, waiting, failing := s.env.TickDueAt-f.directAt > patience, s.needed[r] > mine, s.failing(r)
+	late, waiting, failing := s.env.TickDueAt-f.directAt > patience, s.needed[r] > mine, s.neighbours.failing(r)
 	old := s.env.Now-mine > staleAfter
 	if !old {
 		f.outdoneAt = 0
@@ -104,12 +88,12 @@ func (s *Replica) repair(r stamp.Region) {
 		return
 	}
 	switch {
-	case s.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
+	case s.neighbours.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
 		// A peer that is only level is still needed while it is the one feeding us.
 		s.askHelp(&f.near, helper, r, max(best, mine)+lease/4, lease/2)
 	case waiting && (best > mine || late && best+patience > mine):
 		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
-	case late && best > mine+patience && s.reach(r) <= mine:
+	case late && best > mine+patience && s.neighbours.reach(r) <= mine:
 		// The regional cut waits for this replica, since the third is no further.
 		s.askHelp(&f.near, helper, r, best, patience)
 	}
@@ -129,28 +113,28 @@ func (f *repairing) restartGrace(mono stamp.Time) {
 // awaitsBacklog reports whether a replica that is far behind should leave it to its
 // direct stream. After a partition or a pause, a neighbour is often seen to be ahead just
 // before the direct stream is back, and both would send the whole backlog.
-func (s *Replica) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
+func (s *repair) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
 	f := &s.origins[r].repairing
 	if best <= s.watermark[r] {
 		f.outdoneAt = 0
 		return true
 	}
 	f.outdoneAt = cmp.Or(f.outdoneAt, s.env.Mono)
-	return s.env.Mono-max(f.outdoneAt, f.directAt) < backlogGrace || f.directAt > f.outdoneAt && !s.silent(r)
+	return s.env.Mono-max(f.outdoneAt, f.directAt) < backlogGrace || f.directAt > f.outdoneAt && !s.neighbours.silent(r)
 }
 
 // bestPeer returns the live peer that holds most of region r's writes, and how
 // far. The last one asked is kept while it is nearly as good, or both would send.
-func (s *Replica) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
+func (s *repair) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
 	f := &s.origins[r].repairing
 	var top stamp.Time
 	for _, j := range s.others() {
-		node, watermark := s.id.Members[j].Node, s.peers[j].progress.Watermark[r]
+		node, watermark := s.id.Members[j].Node, s.neighbours.peers[j].progress.Watermark[r]
 		score := watermark
 		if node == f.near.node && f.near.until > s.watermark[r] && s.env.Mono-f.near.askedAt < lease {
 			score += f.patience / 2
 		}
-		if s.env.Mono-s.peers[j].heard < silence && watermark != 0 && score > top {
+		if s.env.Mono-s.neighbours.peers[j].heard < silence && watermark != 0 && score > top {
 			helper, best, top = node, watermark, score
 		}
 	}
@@ -159,21 +143,21 @@ func (s *Replica) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.T
 
 // bestDetour returns the counterpart in a third region that holds most of region
 // r's writes, and how far, if no replica of the group has a working direct stream.
-func (s *Replica) bestDetour(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
+func (s *repair) bestDetour(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
 	if !failing {
 		return 0, 0
 	}
 	f := &s.origins[r].repairing
 	for _, j := range s.others() {
 		// Peers that all hang on a detour would each wait for another to renew it.
-		if p := &s.peers[j]; s.env.Mono-p.heard < f.patience+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
+		if p := &s.neighbours.peers[j]; s.env.Mono-p.heard < f.patience+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
 			return 0, 0
 		}
 	}
 	// A region that is cut off from everyone leaves no subscription standing,
 	// which would bring its whole backlog a second time. While the direct stream still
 	// delivers, the way round is slower, and is only kept ready.
-	if s.silent(r) {
+	if s.neighbours.silent(r) {
 		best = max(f.direct, min(f.detoured, s.watermark[r]))
 	}
 	for q := range s.remotes {
@@ -189,7 +173,7 @@ func (s *Replica) bestDetour(r stamp.Region, failing bool) (helper topology.Node
 
 // askHelp has node send region r's writes at least as far as need. It asks for
 // a margin more, so that it need not ask again at once.
-func (s *Replica) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
+func (s *repair) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
 	age := s.env.Mono - h.askedAt
 	covered := node == h.node && need <= h.until && age <= lease/4 && s.origins[r].missed != node
 	spacing := s.env.Tuning.Heartbeat
@@ -206,23 +190,52 @@ func (s *Replica) askHelp(h *help, node topology.NodeID, r stamp.Region, need, m
 }
 
 // dismiss ends a subscription that the direct stream has made needless.
-func (s *Replica) dismiss(h *help, r stamp.Region) {
+func (s *repair) dismiss(h *help, r stamp.Region) {
 	if h.until > s.watermark[r] && s.env.Mono-h.askedAt < lease {
 		h.until = 0
 		s.wantUntil(h.node, r, 0, 0)
 	}
 }
 
-// repairThird asks peer j for the third replica's entries, which its report needs.
-// A third replica that has only been held up will send the rest itself.
-func (s *Replica) repairThird(j, third int) {
-	p, until, spacing := &s.peers[j], stamp.Time(0), s.env.Tuning.Heartbeat+s.trail
-	if s.env.Mono-s.peers[third].heard > silentAfter {
-		until, spacing = stamp.Never, lease/4
+// stop says that no read waits any more.
+func (s *repair) stop() {
+	s.needed = stamp.Vector{}
+}
+
+func (s *repair) want(node topology.NodeID, r stamp.Region) {
+	s.wantUntil(node, r, wire.AllLogs, stamp.Never)
+}
+
+func (s *repair) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
+	o, m := &s.origins[r], &s.env.want
+	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
+	m.Watermark, m.Purged, m.Absent, m.Depended = s.watermark[r], s.purged, s.neighbours.absent(), s.env.Restarts.Depended[r]
+	for j := range o.logs {
+		m.HeldBranches[j] = o.logs[j].branch()
 	}
-	if s.env.Mono-p.wanted > spacing {
-		p.wanted = s.env.Mono
-		s.env.Counters.Repairs++
-		s.wantUntil(s.id.Members[j].Node, s.home, 1<<third, until)
+	if m.Rewind {
+		o.missed = 0
+	}
+	s.send(node, m)
+}
+
+// takeFromCarrier subscribes to the peer that gets region r's backlog, and
+// reports whether this replica's direct stream stands by.
+func (s *repair) takeFromCarrier(r stamp.Region) bool {
+	f := &s.origins[r].repairing
+	if s.env.Mono-f.standbyAt > silence {
+		return false
+	}
+	if helper, best := s.bestPeer(r); best > s.watermark[r] || s.env.Mono-f.peerFedAt < silence {
+		s.askHelp(&f.near, helper, r, stamp.Never, 0)
+	}
+	return true
+}
+
+// follow subscribes to all that a peer holds.
+func (s *repair) follow(node topology.NodeID) {
+	s.want(node, s.home)
+	for r := range s.remotes {
+		s.want(node, r)
 	}
 }

@@ -18,16 +18,15 @@ import (
 var LeaseKey = []byte(keyspace.ReservedPrefix + "retain")
 
 // leased reports whether the lease runs until a time.
-func (s *Replica) leased(at stamp.Time) bool {
+func (s *versions) leased(at stamp.Time) bool {
 	lease, _ := s.store.Find(keyspace.Hash(LeaseKey), LeaseKey, &mvcc.Everything)
 	return lease.Version.Time != 0 && at <= lease.Version.Time+s.env.Tuning.Grace
 }
 
-// Retaining reports whether the retention lease runs now.
-func (s *Replica) Retaining() bool { return s.leased(s.env.Now) }
+func (s *versions) Retaining() bool { return s.leased(s.env.Now) }
 
 // purgeable returns how far the lease lets the purge go towards a time.
-func (s *Replica) purgeable(to stamp.Time) stamp.Time {
+func (s *versions) purgeable(to stamp.Time) stamp.Time {
 	if s.leased(to) {
 		return 0
 	}

@@ -6,11 +6,11 @@ func TestALeasePutsOffThePurgeUntilItLapses(t *testing.T) {
 	s, _ := activeReplica()
 	lease := remoteEntry(start, 0, 0)
 	lease.Own(LeaseKey, nil)
-	s.admit(lease)
-	if got := s.purgeable(start); got != 0 {
+	s.intake.admit(lease)
+	if got := s.versions.purgeable(start); got != 0 {
 		t.Errorf("under the lease, the purge may go to %d", got)
 	}
-	if later := start + s.env.Tuning.Grace + 1; s.purgeable(later) != later {
-		t.Errorf("after the lease, the purge may go to %d", s.purgeable(later))
+	if later := start + s.env.Tuning.Grace + 1; s.versions.purgeable(later) != later {
+		t.Errorf("after the lease, the purge may go to %d", s.versions.purgeable(later))
 	}
 }

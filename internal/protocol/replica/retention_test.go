@@ -13,14 +13,14 @@ func TestThinningBeginsWithoutAStall(t *testing.T) {
 	s.env.LogBytes, s.env.ThinBytes = 1<<40, 1<<40
 	s.watermark[1], s.store.Horizon[1] = 0, stamp.Never
 	for _, j := range s.others() {
-		s.peers[j].progress.Watermark[1] = stamp.Never
+		s.neighbours.peers[j].progress.Watermark[1] = stamp.Never
 	}
 	l := &s.origins[1].logs[0]
 	takeBulk(s, kept)
-	s.trimLogs()
+	s.retention.trimLogs()
 	s.env.ThinBytes = 0
 	for step := range uint64(3) {
-		s.trimLogs()
+		s.retention.trimLogs()
 		if len(l.entries) != int(l.last) || l.thinAt != 4*added*step {
 			t.Fatalf("step %d has looked at %d of %d entries", step, l.thinAt, len(l.entries))
 		}

@@ -10,12 +10,12 @@ import (
 // showRetained tells a change of TTL that found no value what to delete, if other replicas may have one.
 // That is the version which this one evicted. Once its tombstone is purged, it is all below the purge line.
 // So a write that the replica has yet to receive is left alone.
-func (s *Replica) showRetained(req *wire.Request, hash uint64, key []byte, found *mvcc.Record, value *wire.Value) {
+func (s *versions) showRetained(req *wire.Request, hash uint64, key []byte, found *mvcc.Record, value *wire.Value) {
 	if value.Found || req.Blind {
 		return
 	}
 	ended, known := s.store.LastEvicted(hash, key, *found)
-	if line := s.purgeLine(); !known && line != 0 && s.hasHoles() {
+	if line := s.purgeLine(); !known && line != 0 && s.neighbours.hasHoles() {
 		ended = &mvcc.Record{Version: stamp.Version{Time: s.beforeMarks(hash, key, line)}, Flags: mvcc.Dead}
 	}
 	if ended != nil {
@@ -23,24 +23,9 @@ func (s *Replica) showRetained(req *wire.Request, hash uint64, key []byte, found
 	}
 }
 
-// hasHoles reports whether any replica of the shard may ever have evicted a value.
-func (s *Replica) hasHoles() bool {
-	for r := range s.remotes {
-		if s.origins[r].far.Evicts {
-			return true
-		}
-	}
-	for _, j := range s.others() {
-		if s.peers[j].progress.Evicts {
-			return true
-		}
-	}
-	return s.id.Holes || s.store.HasEvicted
-}
-
 // mayRepeat reports whether an atomic write may change the TTL of a version, as it may unless some
 // replica can have purged the tombstone of what replaced that. If not, replaced says that this one has it.
-func (s *Replica) mayRepeat(req *wire.Request, target stamp.Version) (ok, replaced bool) {
+func (s *versions) mayRepeat(req *wire.Request, target stamp.Version) (ok, replaced bool) {
 	if target == (stamp.Version{}) || !s.tooOld(target.Time) {
 		return true, false
 	}
@@ -63,7 +48,7 @@ func (s *Replica) mayRepeat(req *wire.Request, target stamp.Version) (ok, replac
 // retimed returns the record that changes the TTL of the version which a read found,
 // if this replica still has its value. Whatever replaced that version has then not
 // settled here, so its tombstone will outlast the change wherever that goes.
-func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
+func (s *versions) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 	if req.Record.Flags&mvcc.Dead != 0 { // it found none; see showRetained
 		return req.Record, true
 	}
@@ -82,7 +67,7 @@ func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 }
 
 // findAsRead returns what the past of a write shows of its key, or what has since settled.
-func (s *Replica) findAsRead(req *wire.Request) (mvcc.Record, *mvcc.Entry) {
+func (s *versions) findAsRead(req *wire.Request) (mvcc.Record, *mvcc.Entry) {
 	view := mvcc.View{At: req.Cut}
 	view.At.Merge(&s.store.Horizon)
 	return s.held.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &view)

@@ -14,18 +14,18 @@ func TestABrokenCheckpointIsNoticedAfterASeal(t *testing.T) {
 	s, _ := activeReplica()
 	s.env.Seal(&wire.Seals{Sealed: 1 << 1})
 	s.env.Journal.Take()
-	s.BeginCheckpoint()
+	s.checkpoint.BeginCheckpoint()
 	next := New(s.env, 0)
 	for frames := s.env.Journal.Take(); len(frames) > 0; {
 		_, m, rest, err := new(wire.Reader).Next(frames)
 		if err == nil {
-			err = next.Replay(m)
+			err = next.replaying.Replay(m)
 		}
 		if frames = rest; err != nil {
 			t.Fatal(err)
 		}
 	}
-	if !next.hollow {
+	if !next.replaying.hollow {
 		t.Error("it believes positions whose data it lacks")
 	}
 }
@@ -33,9 +33,9 @@ func TestABrokenCheckpointIsNoticedAfterASeal(t *testing.T) {
 func TestAHistoryDoesNotEndInsideAGap(t *testing.T) {
 	s, _ := activeReplica()
 	s.watermark[1] = start - stamp.Second
-	s.openGap(1, &stamp.Vector{1: start})
+	s.journal.openGap(1, &stamp.Vector{1: start})
 	s.watermark[1] = start - ms
-	if final, _ := (cut.Ending{0: s.holding(1).Extent}).Final(1); final != start-stamp.Second {
+	if final, _ := (cut.Ending{0: s.retirement.holding(1).Extent}).Final(1); final != start-stamp.Second {
 		t.Errorf("it ends at %d, and the gap begins at %d", final, start-stamp.Second)
 	}
 }
@@ -51,7 +51,7 @@ func TestAWriteStoredAfterTheFinalTimeIsCommittedAgainOnce(t *testing.T) {
 			e.Own([]byte(key), nil)
 			s.store.Add(e)
 		}
-		s.dropBeyondSeals()
+		s.retirement.dropBeyondSeals()
 		s.store.Settle(2)
 		if keys, unsettled, _ := s.store.Sizes(); keys != 1 || unsettled != 0 || s.own().last != again {
 			t.Errorf("stable at %d: %d keys, %d unsettled, %d committed again", stable, keys, unsettled, s.own().last)
@@ -68,7 +68,7 @@ func inGap(from stamp.Time) *Replica {
 	}
 	s.env.Map.Regions[0] = &topology.Region{Groups: []topology.Group{group}}
 	s.env.Retired, s.watermark[1] = 1<<1, from
-	s.openGap(1, &stamp.Vector{1: start})
+	s.journal.openGap(1, &stamp.Vector{1: start})
 	s.watermark[1] = start - ms
 	return s
 }
@@ -77,14 +77,14 @@ func inGap(from stamp.Time) *Replica {
 func TestAPollFromBeforeTheSealGivesUpNothing(t *testing.T) {
 	const final = start - stamp.Second
 	s := inGap(final - stamp.Second)
-	s.pollRetired()
+	s.retirement.pollRetired()
 	answer := s.origins[1].poll.mine
 	answer.Ask = false
 	whole := answer
 	whole.Gap.From = final
-	s.onHolding(topology.MakeID(0, 2), &whole)
+	s.retirement.onHolding(topology.MakeID(0, 2), &whole)
 	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
-	s.onHolding(topology.MakeID(0, 3), &answer)
+	s.retirement.onHolding(topology.MakeID(0, 3), &answer)
 	if s.gate.LastLoss() != 0 {
 		t.Error("it recorded a loss")
 	}
@@ -94,8 +94,8 @@ func TestAGapThatTheSealEndedLeadsToNoLaterFinalTime(t *testing.T) {
 	const final = start - stamp.Second
 	s := inGap(final)
 	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
-	s.dropBeyondSeals()
-	if again, _ := (cut.Ending{0: s.holding(1).Extent}).Final(1); again != final {
+	s.retirement.dropBeyondSeals()
+	if again, _ := (cut.Ending{0: s.retirement.holding(1).Extent}).Final(1); again != final {
 		t.Errorf("its answer gives the final time %d, not %d", again, final)
 	}
 }
@@ -106,7 +106,7 @@ func TestAViewThatAGapLiftedPastTheFinalTimeIsTakenAgain(t *testing.T) {
 	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
 	for token, want := range map[stamp.Time]wire.Outcome{final: wire.Raise, final + 1: wire.Lost} {
 		req := &wire.Request{Verb: wire.Snapshot, Cut: stamp.Vector{1: start}, TokenCut: stamp.Vector{1: token}}
-		if reply := s.look(req); reply == nil || reply.Outcome != want {
+		if reply := s.reads.look(req); reply == nil || reply.Outcome != want {
 			t.Errorf("a token at %d got %+v, want outcome %d", token, reply, want)
 		}
 	}

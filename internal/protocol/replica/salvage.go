@@ -17,6 +17,8 @@ import (
 // write's. So the replica owes a search exactly when strays has one that is over.
 // Strays is journalled, and goes wherever the writes go.
 type salvaging struct {
+	salvagingUses
+
 	// strays has, for each region, the oldest epoch of any write that the replica may
 	// hold beyond its positions. Arriving is the same for the last copy, whose end
 	// may yet move the positions past its writes.
@@ -60,7 +62,7 @@ func (x *search) firstRepeat(e *mvcc.Entry) bool {
 }
 
 // allStrays is strays, if the copy under way should go no further.
-func (s *Replica) allStrays() wire.Epochs {
+func (s *salvaging) allStrays() wire.Epochs {
 	strays := s.strays
 	for r, epoch := range s.arriving {
 		strays[r] = recovery.Earliest(strays[r], epoch)
@@ -69,7 +71,7 @@ func (s *Replica) allStrays() wire.Epochs {
 }
 
 // expectStrays notes that the replica holds writes from ahead of its positions.
-func (s *Replica) expectStrays(from *wire.Marks) {
+func (s *salvaging) expectStrays(from *wire.Marks) {
 	s.strays = s.allStrays()
 	for r := range from {
 		// Those of an epoch that is over are left to salvageStep.
@@ -78,7 +80,7 @@ func (s *Replica) expectStrays(from *wire.Marks) {
 }
 
 // copyEnded forgets the arriving strays that the replica's positions now cover.
-func (s *Replica) copyEnded(from *wire.Marks) {
+func (s *salvaging) copyEnded(from *wire.Marks) {
 	for r := range from {
 		o, mark := &s.origins[r], &from[r]
 		if o.epoch > mark.Epoch || o.epoch == mark.Epoch && o.held().Covers(mark.Held) {
@@ -89,7 +91,7 @@ func (s *Replica) copyEnded(from *wire.Marks) {
 
 // leaveEpoch is called before the replica follows region r into a later epoch. It
 // notes whether it has writes that the new one did not begin with.
-func (s *Replica) leaveEpoch(r stamp.Region, loss *wire.Loss) {
+func (s *salvaging) leaveEpoch(r stamp.Region, loss *wire.Loss) {
 	o := &s.origins[r]
 	blank := o.held() == wire.Positions{} && s.gate.Loss(r).At == 0
 	if recovered := loss.Epoch == o.epoch && loss.Held.Covers(o.held()); !recovered && !blank {
@@ -100,7 +102,7 @@ func (s *Replica) leaveEpoch(r stamp.Region, loss *wire.Loss) {
 
 // lostSince returns a time from which a version may be one of the strays of an epoch
 // that is over, or zero if there are none such.
-func (s *Replica) lostSince(strays wire.Epochs) (since stamp.Time) {
+func (s *salvaging) lostSince(strays wire.Epochs) (since stamp.Time) {
 	for r := range topology.RegionsIn(s.gate.Lossy()) {
 		if o := &s.origins[r]; strays[r] != 0 && strays[r] < o.epoch {
 			since = recovery.Earliest(since, max(s.gate.Loss(r).Recovered-s.env.Tuning.Grace, 1))
@@ -109,7 +111,7 @@ func (s *Replica) lostSince(strays wire.Epochs) (since stamp.Time) {
 	return since
 }
 
-func (s *Replica) owesSalvage() bool { return s.gate.Lossy() != 0 && s.lostSince(s.allStrays()) != 0 }
+func (s *salvaging) owesSalvage() bool { return s.gate.Lossy() != 0 && s.lostSince(s.allStrays()) != 0 }
 
 // mayBeLost reports whether a record may have been written since then. A fill's
 // version does not tell.
@@ -119,7 +121,7 @@ func mayBeLost(r *mvcc.Record, since stamp.Time) bool {
 
 // salvageStep takes on the strays of a copy's source, before one of its steps is
 // stored. To this replica, all that the source holds of an older epoch is stray too.
-func (s *Replica) salvageStep(source, step *wire.State) {
+func (s *salvaging) salvageStep(source, step *wire.State) {
 	theirs := source.Strays
 	for r := range theirs {
 		if epoch := source.Marks[r].Epoch; epoch < s.origins[r].epoch {
@@ -142,12 +144,12 @@ func (s *Replica) salvageStep(source, step *wire.State) {
 		s.strays[r] = recovery.Earliest(s.strays[r], epoch)
 	}
 	if s.strays != before {
-		s.saveMeta()
+		s.journal.saveMeta()
 	}
 }
 
 // news returns the part of a step that the store lacks.
-func (s *Replica) news(step *wire.State) *wire.State {
+func (s *salvaging) news(step *wire.State) *wire.State {
 	news := &wire.State{Horizon: step.Horizon}
 	for _, e := range step.Entries {
 		if !s.store.Has(e) && s.store.LacksEntry(e) {
@@ -163,37 +165,31 @@ func (s *Replica) news(step *wire.State) *wire.State {
 }
 
 // commitLost commits again all of part that may have been written since then.
-func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
+func (s *salvaging) commitLost(part *wire.State, since stamp.Time) {
 	for _, e := range part.Entries {
 		if mayBeLost(&e.Record, since) && !s.gate.InLiveLog(e) && s.search.firstRepeat(e) {
-			s.commitAgain(e)
+			s.group.commitAgain(e)
 		}
 	}
 	for i := range part.Records {
 		if r := &part.Records[i]; mayBeLost(&r.Record, since) {
-			s.coordinate(unsettled(r, &part.Horizon))
+			s.group.coordinate(unsettled(r, &part.Horizon))
 		}
 	}
 	s.search.through = s.own().last
 }
 
-func (s *Replica) commitAgain(e *mvcc.Entry) {
-	again := *e
-	again.Record, again.Safe, again.Homebound = e.Original(), 0, false
-	s.coordinate(&again)
-}
-
 // salvageMustWait reports whether a salvage is owed, and has used up the room that
 // peers or other regions leave. Neither its search nor a copy then goes on, so that
 // clients' writes get their turn.
-func (s *Replica) salvageMustWait() bool {
+func (s *salvaging) salvageMustWait() bool {
 	const clientReserve = firstRate / 2
-	crowded := s.unconfirmedBytes > s.env.Tuning.CopyBytes || s.windowEnd != 0 && s.own().last+clientReserve >= s.windowEnd
+	crowded := s.group.unconfirmedBytes > s.env.Tuning.CopyBytes || s.writes.windowEnd != 0 && s.own().last+clientReserve >= s.writes.windowEnd
 	return crowded && s.phase == wire.Active && s.owesSalvage()
 }
 
 // tickSalvage takes a step of the search, if one is owed.
-func (s *Replica) tickSalvage() {
+func (s *salvaging) tickSalvage() {
 	if s.gate.Lossy() == 0 {
 		return
 	}
@@ -218,8 +214,12 @@ func (s *Replica) tickSalvage() {
 			}
 		}
 		s.arriving, search.repeated = wire.Epochs{}, nil
-		s.saveMeta()
+		s.journal.saveMeta()
 	}
 }
 
-func (s *Replica) beginSearch() { s.search = search{inc: s.inc(), walk: s.walkUnsettled(allOrigins)} }
+func (s *salvaging) beginSearch() { s.search = search{inc: s.inc(), walk: s.walkUnsettled(allOrigins)} }
+
+func (s *salvaging) forget() {
+	*s = salvaging{salvagingUses: s.salvagingUses}
+}

@@ -12,10 +12,10 @@ import (
 // copyStep has s begin a copy, and gives it the first step.
 func copyStep(s *Replica, step wire.State) {
 	source := topology.MakeID(0, 2)
-	s.source = 0
-	s.beginCopy(source, wholeCopy)
-	step.Step, step.Life = s.request.Step, 1
-	s.onState(source, &step)
+	s.copying.source = 0
+	s.copying.beginCopy(source, wholeCopy)
+	step.Step, step.Life = s.copying.request.Step, 1
+	s.copying.onState(source, &step)
 }
 
 func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
@@ -26,11 +26,11 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 	}
 	restarted := func(s *Replica) *Replica {
 		next := New(s.env, 0)
-		s.source = 0
+		s.copying.source = 0
 		for frames := s.env.Journal.Take(); len(frames) > 0; {
 			_, m, rest, err := new(wire.Reader).Next(frames)
 			if err == nil {
-				err = next.Replay(m)
+				err = next.replaying.Replay(m)
 			}
 			if frames = rest; err != nil {
 				t.Fatal(err)
@@ -43,7 +43,7 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 		next, _ := activeReplica()
 		next.deactivate()
 		next.Clear()
-		state := s.newState()
+		state := s.copySource.newState()
 		s.scanInto(state, 0, 1<<10, 0)
 		copyStep(next, *state)
 		return next
@@ -53,12 +53,16 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 		before  func(*Replica) *Replica
 		salvage bool
 	}{
-		"a broken copy":              {broken, true},
-		"a copy of a broken copy":    {func(s *Replica) *Replica { return heir(broken(s)) }, true},
-		"a copy of that, a restart":  {func(s *Replica) *Replica { return restarted(heir(broken(s))) }, true},
-		"a copy of a whole copy":     {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); return heir(s) }, false},
-		"a broken copy, a restart":   {func(s *Replica) *Replica { return restarted(broken(s)) }, true},
-		"a broken checkpoint":        {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); s.distrust(); return restarted(s) }, true},
+		"a broken copy":             {broken, true},
+		"a copy of a broken copy":   {func(s *Replica) *Replica { return heir(broken(s)) }, true},
+		"a copy of that, a restart": {func(s *Replica) *Replica { return restarted(heir(broken(s))) }, true},
+		"a copy of a whole copy":    {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); return heir(s) }, false},
+		"a broken copy, a restart":  {func(s *Replica) *Replica { return restarted(broken(s)) }, true},
+		"a broken checkpoint": {func(s *Replica) *Replica {
+			copyStep(s, part(firstEpoch, 0))
+			s.replaying.distrust()
+			return restarted(s)
+		}, true},
 		"a whole copy, a restart":    {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); return restarted(s) }, false},
 		"a broken copy of the heirs": {func(s *Replica) *Replica { copyStep(s, part(nextEpoch, 1)); return s }, false},
 	} {
@@ -68,7 +72,7 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 		s.Clear()
 		s = c.before(s)
 		copyStep(s, wire.State{Marks: wire.Marks{{Epoch: nextEpoch, Loss: wire.Loss{At: start, Epoch: firstEpoch}}}})
-		if salvage := s.lostSince(s.allStrays()) != 0; salvage != c.salvage || s.local().epoch != nextEpoch {
+		if salvage := s.salvaging.lostSince(s.salvaging.allStrays()) != 0; salvage != c.salvage || s.local().epoch != nextEpoch {
 			t.Errorf("after %s: salvages %v, in epoch %d", name, salvage, s.local().epoch)
 		}
 	}
@@ -86,19 +90,19 @@ func TestAnActiveReplicaCommitsAgainWhatACopyBringsOfAnEpochThatIsOver(t *testin
 	} {
 		s, _ := activeReplica()
 		s.env.Tuning.CopyBytes = 1 << 10
-		s.setMark(1, &wire.Mark{Epoch: nextEpoch, Loss: wire.Loss{At: start, Epoch: firstEpoch}})
+		s.copying.setMark(1, &wire.Mark{Epoch: nextEpoch, Loss: wire.Loss{At: start, Epoch: firstEpoch}})
 		c.source.Records = []wire.KeyRecord{{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start}}}}
 		// The second copy brings nothing new, and so must cause no more writes.
 		for range 2 {
 			copyStep(s, c.source)
-			s.tickSalvage()
+			s.salvaging.tickSalvage()
 		}
-		owes := func() bool { return s.lostSince(s.allStrays()) != 0 }
+		owes := func() bool { return s.salvaging.lostSince(s.salvaging.allStrays()) != 0 }
 		if again := s.own().last; again != c.again || owes() != (again > 0) {
 			t.Errorf("%s: committed %d writes again, want %d; owes a search until they are acknowledged: %t", name, again, c.again, owes())
 		}
-		s.commit(s.own().last, 0)
-		s.tickSalvage()
+		s.group.commit(s.own().last, 0)
+		s.salvaging.tickSalvage()
 		if owes() {
 			t.Errorf("%s: it still owes a search", name)
 		}
@@ -115,9 +119,9 @@ func TestSalvageDoesNotMultiplyItsOwnRepeats(t *testing.T) {
 		s.env.Now += ms
 		s.gate.NoteLoss(0, wire.Loss{At: s.env.Now})
 		s.gate.NoteLoss(1, wire.Loss{At: s.env.Now})
-		s.beginSearch()
+		s.salvaging.beginSearch()
 		before := s.own().last
-		s.commitLost(&wire.State{Entries: held}, 1)
+		s.salvaging.commitLost(&wire.State{Entries: held}, 1)
 		repeats := s.own().after(before)
 		if len(repeats) != 2 {
 			t.Fatalf("after loss %d, two writes were committed again as %d", loss+1, len(repeats))

@@ -89,10 +89,10 @@ func (env *Env) roomForRepair(to topology.NodeID, sentAt stamp.Time) int {
 
 // job is a backlog or a copy.
 type job struct {
+	// Either the first two are set, or the last.
 	replica *Replica
-	// One of these two is set.
-	sub  *subscription
-	copy *heldCopy
+	sub     *subscription
+	copy    *heldCopy
 }
 
 // nextJob returns the one that has waited longest, of those that may take a step.
@@ -100,12 +100,12 @@ func (env *Env) nextJob(replicas []*Replica) (next job) {
 	oldest := env.Repair.steps + 1
 	for i := range env.Repair.held {
 		if h := &env.Repair.held[i]; h.step < oldest && h.due() {
-			next, oldest = job{replica: h.replica, copy: h}, h.step
+			next, oldest = job{copy: h}, h.step
 		}
 	}
 	for _, s := range replicas {
-		for i := range s.subs {
-			if sub := &s.subs[i]; sub.backlog && sub.step < oldest && s.due(sub) {
+		for i := range s.streams.subs {
+			if sub := &s.streams.subs[i]; sub.backlog && sub.step < oldest && s.streams.due(sub) {
 				next, oldest = job{replica: s, sub: sub}, sub.step
 			}
 		}
@@ -114,19 +114,19 @@ func (env *Env) nextJob(replicas []*Replica) (next job) {
 }
 
 // RepairDue reports whether SendRepair has something to do.
-func (env *Env) RepairDue(replicas []*Replica) bool { return env.nextJob(replicas).replica != nil }
+func (env *Env) RepairDue(replicas []*Replica) bool { return env.nextJob(replicas) != job{} }
 
 // SendRepair takes the next few steps of the replicas' backlogs and copies.
 func (env *Env) SendRepair(replicas []*Replica) {
 	for range stepsAtOnce {
 		next := env.nextJob(replicas)
-		if next.replica == nil {
+		if next == (job{}) {
 			return
 		}
 		env.Repair.steps++
 		if next.sub != nil {
 			next.sub.step = env.Repair.steps
-			next.replica.ship(next.sub, env.Tuning.BacklogStep)
+			next.replica.streams.ship(next.sub, env.Tuning.BacklogStep)
 		} else {
 			next.copy.step = env.Repair.steps
 			next.copy.send()

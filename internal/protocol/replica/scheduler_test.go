@@ -34,7 +34,7 @@ func TestARelayGivesWayToTheGroupsWrites(t *testing.T) {
 		"another region":        {subscription{node: far, shippedAt: start}, busyLink{room: 9}, 9},
 	} {
 		s.env.Out = &c.link
-		if got := s.roomFor(&c.sub); got != c.want {
+		if got := s.streams.roomFor(&c.sub); got != c.want {
 			t.Errorf("%s leaves room for %d bytes, want %d", name, got, c.want)
 		}
 	}
@@ -93,10 +93,10 @@ func TestABacklogShrinksThoughWritesOutrunItsShare(t *testing.T) {
 	s, _ := backlogs(backlog, far)
 	s.env.Repair.Share.Rate = backlog * bulkValueBytes * int64(stamp.Second/span)
 	repairFor(s, span/2, func() { takeBulk(s, 2) })
-	if !s.subs[0].backlog {
+	if !s.streams.subs[0].backlog {
 		t.Error("the backlog took under half of the time that its share allows")
 	}
-	if repairFor(s, span*3/4, func() { takeBulk(s, 2) }); s.subs[0].backlog {
-		t.Errorf("%d entries are still lacking", s.origins[1].logs[0].firm-s.subs[0].sent[0])
+	if repairFor(s, span*3/4, func() { takeBulk(s, 2) }); s.streams.subs[0].backlog {
+		t.Errorf("%d entries are still lacking", s.origins[1].logs[0].firm-s.streams.subs[0].sent[0])
 	}
 }

@@ -75,7 +75,7 @@ func TestPeersHearOnlyOfAStableTimeThatARestartWouldKeep(t *testing.T) {
 	if s.Tick(true); out.progress.Stable != 0 {
 		t.Errorf("peers were told %d before the journal was", out.progress.Stable)
 	}
-	s.raiseClosed(s.ceiling + 1)
+	s.group.raiseClosed(s.journal.ceiling + 1)
 	if s.Tick(true); out.progress.Stable != start {
 		t.Errorf("peers were told %d, not %d", out.progress.Stable, start)
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -15,9 +14,9 @@ import (
 // carrier returns the direct stream that takes the shard's backlog to sub's region: the
 // first in the shard's order that has both its ends. The shards of a broken direct stream
 // are spread over the other two.
-func (s *Replica) carrier(sub *subscription) int {
+func (s *streams) carrier(sub *subscription) int {
 	const n = topology.Replicas
-	broken := s.absent() | sub.absent
+	broken := s.neighbours.absent() | sub.absent
 	stride := 1 + int(s.shard)/n%2
 	for j := int(s.shard) % n; j != s.id.Replica; j = (j + stride) % n {
 		if broken&(1<<j) == 0 {
@@ -27,18 +26,8 @@ func (s *Replica) carrier(sub *subscription) int {
 	return s.id.Replica
 }
 
-// absent has a bit for each peer that is silent.
-func (s *Replica) absent() (peers uint8) {
-	for _, j := range s.others() {
-		if s.env.Mono-s.peers[j].heard > silence {
-			peers |= 1 << j
-		}
-	}
-	return peers
-}
-
 // standsBy reports whether a direct stream should leave what it lacks to another.
-func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
+func (s *streams) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
 	if s.env.Mono >= sub.standbyTill || !s.direct(sub) || s.carrier(sub) == s.id.Replica {
 		return false
 	}
@@ -46,7 +35,7 @@ func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 		return false
 	}
 	// Its peers may be waiting for the very replica that has copied from here.
-	if s.copiedBy(sub.node) {
+	if s.copySource.copiedBy(sub.node) {
 		return false
 	}
 	var bytes int64
@@ -62,7 +51,7 @@ func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 // than for the link or for the sender's. Passing it on would then only give the receiver
 // more to do. A region that was cut off owes all the others a backlog, and is their limit.
 // See journal/healing-on-sixty-machines.md.
-func (s *Replica) receiverIsTheLimit(to topology.NodeID) bool {
+func (s *streams) receiverIsTheLimit(to topology.NodeID) bool {
 	var owed int64
 	for r := range s.remotes {
 		if s.env.Map.Live(r) && s.watermark[s.home]-s.origins[r].reach > strainedAt {
@@ -76,7 +65,7 @@ func (s *Replica) receiverIsTheLimit(to topology.NodeID) bool {
 
 // tellUnfed speaks for the counterparts that are absent when a partition heals. Their
 // replicas here would wait for them, while the regional cut went on without.
-func (s *Replica) tellUnfed(sub *subscription) {
+func (s *streams) tellUnfed(sub *subscription) {
 	if sub.absent == 0 || s.env.Mono >= sub.standbyTill || !s.direct(sub) {
 		return
 	}
@@ -86,17 +75,4 @@ func (s *Replica) tellUnfed(sub *subscription) {
 			s.send(s.id.Members[j].Node, &wire.Append{Origin: r, Epoch: s.origins[r].epoch, Standby: true})
 		}
 	}
-}
-
-// takeFromCarrier subscribes to the peer that gets region r's backlog, and
-// reports whether this replica's direct stream stands by.
-func (s *Replica) takeFromCarrier(r stamp.Region) bool {
-	f := &s.origins[r].repairing
-	if s.env.Mono-f.standbyAt > silence {
-		return false
-	}
-	if helper, best := s.bestPeer(r); best > s.watermark[r] || s.env.Mono-f.peerFedAt < silence {
-		s.askHelp(&f.near, helper, r, stamp.Never, 0)
-	}
-	return true
 }

@@ -29,7 +29,7 @@ func TestWhichEndLimitsABacklog(t *testing.T) {
 		}
 		to := topology.MakeID(1, 1)
 		s.env.Repair.Share.Rate, s.env.Repair.Link(to).Rate = c.share, c.grant
-		if got := s.receiverIsTheLimit(to); got != c.receiver {
+		if got := s.streams.receiverIsTheLimit(to); got != c.receiver {
 			t.Errorf("%s: the receiver is the limit: %t", name, got)
 		}
 	}

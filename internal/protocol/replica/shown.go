@@ -7,14 +7,14 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // a snapshot of their volumes has the same bytes as a loss of power.
 //
 // A write's stamp is given after its entry is synced, so its writer and its readers wait for one
-// more sync; see heldAcks and exposure. The horizon waits here, for a journalled watermark.
+// more sync; see acks and exposure. The horizon waits here, for a journalled watermark.
 type shown struct {
 	// syncedUp is a local watermark on the node's disk, and syncingUp will be once the sync under way has ended.
 	syncedUp, syncingUp stamp.Time
 }
 
 // diskShows reports whether tokens may be given local time t. It sees that they soon may.
-func (s *Replica) diskShows(t stamp.Time) bool {
+func (s *journal) diskShows(t stamp.Time) bool {
 	if !s.env.Syncs.Always || t <= s.syncedUp {
 		return true
 	}

@@ -45,7 +45,7 @@ func TestOldValuesAreLeftOutOnlyWhileEveryReplicaMustHaveThem(t *testing.T) {
 		s, _ := activeReplica()
 		s.store.Put([]byte("fare"), mvcc.Record{Version: stamp.Version{Time: start / 2}, Value: []byte("455")})
 		c.happen(s)
-		s.sendStep(topology.MakeID(0, 2), &wire.Copy{Origins: allOrigins, Bytes: 1 << 20, Since: start})
+		s.copySource.sendStep(topology.MakeID(0, 2), &wire.Copy{Origins: allOrigins, Bytes: 1 << 20, Since: start})
 		if sent := s.env.Counters.SourcedBytes > 0; sent != c.sent {
 			t.Errorf("after %s, an old value was sent: %v", name, sent)
 		}
@@ -68,9 +68,9 @@ func TestACopyIsAskedForTheOldValuesThatTheReplicaMayLack(t *testing.T) {
 		s.env.Map.Regions[1] = &topology.Region{}
 		s.purged, s.watermark[1] = start, start
 		c.happen(s)
-		s.copyFor(topology.MakeID(1, 1), &wire.Append{Origin: 1, Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 9, Last: 9}}})
-		if wanted := s.request.Since <= written; s.source == 0 || wanted != c.wanted {
-			t.Errorf("after %s, node %d was asked for an old value: %v", name, s.source, wanted)
+		s.copying.copyFor(topology.MakeID(1, 1), &wire.Append{Origin: 1, Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 9, Last: 9}}})
+		if wanted := s.copying.request.Since <= written; s.copying.source == 0 || wanted != c.wanted {
+			t.Errorf("after %s, node %d was asked for an old value: %v", name, s.copying.source, wanted)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -12,25 +11,22 @@ import (
 type slowDisks struct {
 	// syncedCeiling is on the disk, and syncingCeiling will be once the sync under way has ended.
 	syncedCeiling, syncingCeiling stamp.Time
-	toldSlowAt                    stamp.Time
-	// slow has, for each peer, the ceiling that its disk last had, and when it told of that.
-	slow [topology.Replicas]stamp.Interval
 }
 
-func (s *Replica) tellOfSlowDisk() {
-	behind := s.syncedCeiling != 0 && s.closed > s.syncedCeiling+SyncWait-silence
+func (s *inquiry) tellOfSlowDisk() {
+	behind := s.journal.syncedCeiling != 0 && s.closed > s.journal.syncedCeiling+SyncWait-silence
 	if !behind || !s.env.Syncs.Running() || s.env.Mono-s.toldSlowAt < IdleBeat {
 		return
 	}
 	s.toldSlowAt = s.env.Mono
 	for _, j := range s.others() {
-		s.send(s.id.Members[j].Node, s.newProbe(wire.SlowDisk, uint64(s.syncedCeiling)))
+		s.send(s.id.Members[j].Node, s.newProbe(wire.SlowDisk, uint64(s.journal.syncedCeiling)))
 	}
 }
 
-func (s *Replica) onSlowDisk(m *wire.Probe) {
+func (s *inquiry) onSlowDisk(m *wire.Probe) {
 	if j := m.Replica; m.Members[j].Inc == s.id.Members[j].Inc {
-		s.slow[j] = stamp.Interval{From: stamp.Time(m.Target), To: s.peers[j].last.closed}
+		s.slow[j] = stamp.Interval{From: stamp.Time(m.Target), To: s.neighbours.peers[j].last.closed}
 	}
 }
 

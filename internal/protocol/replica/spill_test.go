@@ -32,7 +32,7 @@ func TestValuesThatArriveExpiredNeedRoomToo(t *testing.T) {
 		e := remoteEntry(start+1, 0, bulkValueBytes)
 		e.Expires = start + 2
 		e.Own([]byte(key), e.Value)
-		s.hold(e)
+		s.intake.hold(e)
 	}
 	if s.spilled.Len() != 1 {
 		t.Errorf("%d of two values were spilled, with room for one", s.spilled.Len())
@@ -47,7 +47,7 @@ func TestACrammedNodeCapsItsLogsAsABacklogComes(t *testing.T) {
 		e.Seq = seq + 1
 		m := &wire.Append{Origin: 1, Epoch: s.origins[1].epoch}
 		m.Runs[0] = wire.Run{Prev: seq, Last: seq + 1, Entries: []*mvcc.Entry{e}}
-		s.onAppend(topology.MakeID(1, 1), m)
+		s.inbound.onAppend(topology.MakeID(1, 1), m)
 	}
 	if logs, _ := s.HeapBytes(); logs > s.env.LogBytes || s.spilled.Len() != 9 {
 		t.Errorf("the logs hold %d bytes, and %d entries were spilled", logs, s.spilled.Len())

@@ -44,7 +44,7 @@ func runOf(entries []*mvcc.Entry) wire.Run {
 
 // stagedFrom returns replica j's staged entries, less any that are void or have
 // been stored, and the position at which they end.
-func (s *Replica) stagedFrom(j int) (q *staging, end uint64) {
+func (s *group) stagedFrom(j int) (q *staging, end uint64) {
 	q, firm := &s.staged[j], s.local().logs[j].firm
 	between := incarnations{s.local().epoch, s.id.Members[j].Inc, s.inc()}
 	if q.between != between || len(q.entries) > 0 && q.entries[0].Seq > firm+1 {
@@ -58,7 +58,7 @@ func (s *Replica) stagedFrom(j int) (q *staging, end uint64) {
 
 // stage adds the new entries of a run from replica j's log, and returns them. It
 // adds none if the run would leave a gap.
-func (s *Replica) stage(j int, run *wire.Run, sync disk.SyncNumber) []*mvcc.Entry {
+func (s *group) stage(j int, run *wire.Run, sync disk.SyncNumber) []*mvcc.Entry {
 	q, end := s.stagedFrom(j)
 	if run.Prev > end || run.Last <= end || uint64(len(run.Entries)) != run.Last-run.Prev {
 		return nil
@@ -72,7 +72,7 @@ func (s *Replica) stage(j int, run *wire.Run, sync disk.SyncNumber) []*mvcc.Entr
 }
 
 // receiveRun takes entries that replica j sent from its own log.
-func (s *Replica) receiveRun(j int, run *wire.Run) {
+func (s *group) receiveRun(j int, run *wire.Run) {
 	if !s.env.Syncs.Always {
 		s.storeRun(j, run)
 		return
@@ -82,11 +82,11 @@ func (s *Replica) receiveRun(j int, run *wire.Run) {
 		s.storeRun(j, run) // which commits nothing
 		return
 	}
-	s.journalEntries(j, s.stage(j, run, s.env.Syncs.Next()))
+	s.journal.journalEntries(j, s.stage(j, run, s.env.Syncs.Next()))
 }
 
 // storeStaged stores the entries whose sync has ended.
-func (s *Replica) storeStaged() {
+func (s *group) storeStaged() {
 	for _, j := range s.others() {
 		q, _ := s.stagedFrom(j)
 		n := slices.IndexFunc(q.syncs, func(sync disk.SyncNumber) bool { return !s.env.Syncs.Done(sync) })
@@ -103,9 +103,9 @@ func (s *Replica) storeStaged() {
 // recoverStaged deals with the entries that replay left staged. A complete copy may
 // have acknowledged them, so it stores them, above all that it can have closed. Any
 // other cannot know that their sender was not fenced.
-func (s *Replica) recoverStaged(complete bool) {
+func (s *group) recoverStaged(complete bool) {
 	if s.env.Syncs.Always {
-		s.stagedUntil = s.ceiling
+		s.history.stagedUntil = s.journal.ceiling
 	}
 	for _, j := range s.others() {
 		q, _ := s.stagedFrom(j)
@@ -114,8 +114,8 @@ func (s *Replica) recoverStaged(complete bool) {
 			continue
 		}
 		for _, e := range run.Entries {
-			e.Safe = max(e.From, s.ceiling+1)
+			e.Safe = max(e.From, s.journal.ceiling+1)
 		}
-		s.take(s.home, j, &run)
+		s.intake.take(s.home, j, &run)
 	}
 }

@@ -16,10 +16,7 @@ type Reading struct {
 	standing readrule.Standing
 }
 
-// LocalRead returns the reply to a Read or a Snapshot, if it needs no wait and no change
-// to the replica. Calls may overlap, each with its own Reading. The reply is good until
-// that is used again, and its values until a store changes.
-func (s *Replica) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
+func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 	st := &rd.standing
 	s.standingFor(req, st)
 	s.addForOnlookers(st)
@@ -32,9 +29,7 @@ func (s *Replica) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 	return readrule.Read(&s.env.View, st, &s.held, req, &rd.Reading)
 }
 
-// Standing sets st to how the replica stands now, for any later readrule.Read. Nothing
-// may be answered by it until the node's journal has been written.
-func (s *Replica) Standing(st *readrule.Standing) {
+func (s *reads) Standing(st *readrule.Standing) {
 	s.standingFor(new(wire.Request), st)
 	s.addForOnlookers(st)
 	for j := range st.Stamped {
@@ -43,19 +38,19 @@ func (s *Replica) Standing(st *readrule.Standing) {
 }
 
 // addForOnlookers sets the parts of st that the replica's own reads know better.
-func (s *Replica) addForOnlookers(st *readrule.Standing) {
-	st.Serving, st.Undoubted, st.Table = s.Serving(), s.gate.Undoubted(), topology.ScopesVersion{}
+func (s *reads) addForOnlookers(st *readrule.Standing) {
+	st.Serving, st.Undoubted, st.Table = s.neighbours.Serving(), s.gate.Undoubted(), topology.ScopesVersion{}
 	if s.env.Scopes != nil {
 		st.Table = s.env.Scopes.Version
 	}
 	s.gate.Brief(&st.Clearance)
 	for j := range st.Secure {
-		st.Secure[j] = s.secureThrough(j)
+		st.Secure[j] = s.exposure.secureThrough(j)
 	}
 }
 
 // standingFor sets as much of st as a request needs.
-func (s *Replica) standingFor(req *wire.Request, st *readrule.Standing) {
+func (s *reads) standingFor(req *wire.Request, st *readrule.Standing) {
 	st.Home, st.Now, st.Watermark, st.Horizon = s.home, s.env.Now, s.watermark, s.store.Horizon
 	st.Floor, st.Floors, st.Gap, st.Seals = s.floor(), s.floors, s.gap, s.env.Seals
 	st.HidesBelow, st.Unvetted, st.SyncsAlways = s.gate.LastLoss(), s.exposure.unvetted, s.env.Syncs.Always
@@ -68,10 +63,10 @@ func (s *Replica) standingFor(req *wire.Request, st *readrule.Standing) {
 }
 
 // owner is the replica as a readrule.Owner.
-type owner Replica
+type owner reads
 
 func (o *owner) StandIn(e *mvcc.Entry) *mvcc.Entry {
-	s := (*Replica)(o)
+	s := (*reads)(o)
 	if again := s.standInFor(e); again != nil {
 		return again
 	}

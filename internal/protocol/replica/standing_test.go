@@ -24,11 +24,11 @@ func commitFare(s *Replica, at stamp.Time, fare string, secure bool) {
 	s.env.Now = at
 	e := &mvcc.Entry{Record: mvcc.Record{Version: stamp.Version{Time: at}}}
 	e.Own([]byte("fare"), []byte(fare))
-	s.coordinate(e)
-	s.commit(e.Seq, 0)
+	s.group.coordinate(e)
+	s.group.commit(e.Seq, 0)
 	s.watermark[s.home] = e.Safe
-	for j := 0; secure && j < len(s.peers); j++ {
-		s.peers[j].last.held = s.local().held()
+	for j := 0; secure && j < len(s.neighbours.peers); j++ {
+		s.neighbours.peers[j].last.held = s.local().held()
 	}
 }
 
@@ -55,7 +55,7 @@ func TestAnOldStandingAnswersRightlyOrNotAtAll(t *testing.T) {
 	} {
 		s, st, got := servingReplica(), new(readrule.Standing), ""
 		s.env.Scopes = &topology.Scopes{Version: topology.ScopesVersion{Step: 1}}
-		s.Standing(st)
+		s.reads.Standing(st)
 		c.since(s, st)
 		req := &wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{c.token}}
 		if reply := readrule.Read(&s.env.View, st, &s.held, req, new(readrule.Reading)); reply != nil {

@@ -29,7 +29,7 @@ type succession struct {
 	bequeathed bool
 }
 
-func (s *Replica) notePredecessor(a, b *answer) {
+func (s *joining) notePredecessor(a, b *answer) {
 	known := a.Members[s.id.Replica]
 	if known.Node != b.Members[s.id.Replica].Node || known.Node == s.env.Self {
 		known = wire.Member{}
@@ -39,12 +39,12 @@ func (s *Replica) notePredecessor(a, b *answer) {
 	}
 }
 
-func (s *Replica) expectsBequest() bool {
+func (s *joining) expectsBequest() bool {
 	return s.predecessor.Node != 0 && s.expectedAt != 0 && s.env.Mono-s.expectedAt <= answerLife
 }
 
 // askPredecessor asks how it stands, and for its place once the replica has caught up.
-func (s *Replica) askPredecessor() {
+func (s *joining) askPredecessor() {
 	if s.phase != wire.Waiting || s.predecessor.Node == 0 {
 		return
 	}
@@ -52,10 +52,10 @@ func (s *Replica) askPredecessor() {
 	if s.succeeding {
 		purpose = wire.Succeed
 	}
-	s.send(s.predecessor.Node, s.newProbe(purpose, s.predecessor.Inc))
+	s.send(s.predecessor.Node, s.inquiry.newProbe(purpose, s.predecessor.Inc))
 }
 
-func (s *Replica) hearPredecessor(from topology.NodeID, m *wire.Answer) {
+func (s *joining) hearPredecessor(from topology.NodeID, m *wire.Answer) {
 	if from != s.predecessor.Node {
 		return
 	}
@@ -67,7 +67,7 @@ func (s *Replica) hearPredecessor(from topology.NodeID, m *wire.Answer) {
 
 // mayFence reports whether a replica that has caught up has no predecessor to wait for. If it
 // has given one up, both peers must have answered since, or one may be dead already.
-func (s *Replica) mayFence(a, b *answer) bool {
+func (s *joining) mayFence(a, b *answer) bool {
 	if s.expectsBequest() {
 		return false
 	}
@@ -80,64 +80,54 @@ func (s *Replica) mayFence(a, b *answer) bool {
 
 // bequeath hands the replica over to a later claim, unless that has yet to be sent some of
 // what is committed. It reports whether it did.
-func (s *Replica) bequeath(heir topology.NodeID, m *wire.Probe) bool {
+func (s *joining) bequeath(heir topology.NodeID, m *wire.Probe) bool {
 	inc := m.Members[m.Replica].Inc
-	if s.phase != wire.Active || m.Target != s.inc() || inc>>grantShift < uint64(s.rank) || !s.shipAll(heir, s.home) {
+	if s.phase != wire.Active || m.Target != s.inc() || inc>>grantShift < uint64(s.rank) || !s.streams.shipAll(heir, s.home) {
 		return false
 	}
 	for r := range s.remotes {
-		if !s.shipAll(heir, r) {
+		if !s.streams.shipAll(heir, r) {
 			return false
 		}
 	}
-	bequest := &wire.Bequest{Heir: inc, Answer: *s.describe(m.Round), Uncommitted: runOf(s.own().after(s.own().firm))}
-	bequest.Closed, bequest.Lineages = max(s.closed, s.lastFrom), s.local().lineages()
+	bequest := &wire.Bequest{Heir: inc, Answer: *s.inquiry.describe(m.Round), Uncommitted: runOf(s.own().after(s.own().firm))}
+	bequest.Closed, bequest.Lineages = max(s.closed, s.journal.lastFrom), s.local().lineages()
 	s.send(heir, bequest) // it leaves only once the journal has what follows
-	s.hearOf(s.id.Replica, m.Members[m.Replica])
-	s.stepDown()
+	s.inquiry.hearOf(s.id.Replica, m.Members[m.Replica])
+	s.replica.stepDown()
 	s.bequeathed, s.superseded = true, true
 	return true
 }
 
-// shipAll sends a subscriber what it lacks of region r, and reports whether that is all.
-func (s *Replica) shipAll(node topology.NodeID, r stamp.Region) bool {
-	i := slices.IndexFunc(s.subs, func(sub subscription) bool { return sub.node == node && sub.origin == r })
-	if i < 0 {
-		return false
-	}
-	sub := &s.subs[i]
-	s.ship(sub, stepsAtOnce*s.env.Tuning.BacklogStep)
-	return sub.sent.Covers(s.origins[r].held()) && sub.vouched >= s.watermark[r]
-}
-
 // awaitsHeir reports whether peers may have yet to hear of the replica's heir. To take the
 // place back meanwhile would fence that off.
-func (s *Replica) awaitsHeir() bool { return s.bequeathed && s.env.Mono-s.since < takingPatience }
+func (s *joining) awaitsHeir() bool { return s.bequeathed && s.env.Mono-s.since < takingPatience }
 
-func (s *Replica) onBequest(from topology.NodeID, m *wire.Bequest) {
+func (s *joining) onBequest(from topology.NodeID, m *wire.Bequest) {
 	if s.phase != wire.Waiting || from != s.predecessor.Node || m.Heir != s.inc() || m.Replica != s.id.Replica {
 		return
 	}
-	s.expectedAt, s.source = 0, 0
+	s.expectedAt = 0
+	s.copying.stop()
 	run, own := &m.Uncommitted, s.own()
-	if !s.holds(&m.Marks) || s.local().forked || !s.followBranches(s.home, s.id.Replica, run, m.Lineages[m.Replica].Over(run)) {
+	if !s.holds(&m.Marks) || s.local().forked || !s.group.followBranches(s.home, s.id.Replica, run, m.Lineages[m.Replica].Over(run)) {
 		return
 	}
 	own.dropUncommitted()
-	s.saveMeta()
+	s.journal.saveMeta()
 	for _, e := range run.Entries {
 		if e.Seq == own.last+1 { // a peer may have passed on the first ones
 			own.put(e)
-			s.noteLogged(e)
+			s.journal.noteLogged(e)
 		}
 	}
-	s.journalEntries(s.id.Replica, own.after(own.firm))
+	s.journal.journalEntries(s.id.Replica, own.after(own.firm))
 	s.gate.EndAudit()
-	s.inheritDoubts()
-	s.lastFrom = max(s.lastFrom, m.Closed)
-	s.raiseClosed(max(m.Closed, s.watermark[s.home]))
+	s.audit.inheritDoubts()
+	s.journal.stampAbove(m.Closed)
+	s.group.raiseClosed(max(m.Closed, s.watermark[s.home]))
 	s.id = m.Identity
 	s.id.Earlier = slices.Clone(m.Earlier)
 	s.reincarnate(m.Heir)
-	s.activate(s.closed)
+	s.replica.activate(s.closed)
 }

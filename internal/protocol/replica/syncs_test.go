@@ -5,12 +5,13 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 func syncingReplica() (*Replica, *shipments) {
 	s, out := activeReplica()
 	s.env.Syncs.Always = true
-	s.saveMeta()
+	s.journal.saveMeta()
 	syncNow(s)
 	return s, out
 }
@@ -31,17 +32,17 @@ func TestAnySyncSecuresWhatWasHeldAsItBegan(t *testing.T) {
 	before := receive(1)
 	s.env.Syncs.Begin()
 	s.Syncing()
-	s.syncLogs()
-	if s.secure(before) || s.env.Syncs.Due() {
-		t.Errorf("during the sync, secure: %v; another is due: %v", s.secure(before), s.env.Syncs.Due())
+	s.exposure.syncLogs()
+	if s.exposure.secure(before) || s.env.Syncs.Due() {
+		t.Errorf("during the sync, secure: %v; another is due: %v", s.exposure.secure(before), s.env.Syncs.Due())
 	}
 	during := receive(2)
 	s.env.Syncs.End()
 	s.Synced()
-	if !s.secure(before) || s.secure(during) {
-		t.Errorf("the entry from before the sync is secure: %v; that from during it: %v", s.secure(before), s.secure(during))
+	if !s.exposure.secure(before) || s.exposure.secure(during) {
+		t.Errorf("the entry from before the sync is secure: %v; that from during it: %v", s.exposure.secure(before), s.exposure.secure(during))
 	}
-	s.syncLogs()
+	s.exposure.syncLogs()
 	if !s.env.Syncs.Due() {
 		t.Error("no sync is due for the later entry")
 	}
@@ -50,45 +51,46 @@ func TestAnySyncSecuresWhatWasHeldAsItBegan(t *testing.T) {
 func TestASlowThirdReplicaCostsNoSyncAndASilentOneDoes(t *testing.T) {
 	s, _ := activeReplica()
 	syncNow(s)
-	s.acknowledge(writer{seq: 1}, start, 0)
+	s.acks.await(writer{seq: 1}, false)
+	s.acks.committed([]*mvcc.Entry{{Seq: 1, From: start, Safe: start}})
 	s.env.Mono += s.env.Tuning.Heartbeat
-	s.releaseAcks()
+	s.acks.releaseAcks()
 	if s.env.Syncs.Due() {
 		t.Error("a sync is due after one heartbeat")
 	}
 	s.env.Mono += s.patience()
-	s.releaseAcks()
-	if !s.env.Syncs.Due() || len(s.heldAcks.acks) != 1 {
-		t.Errorf("later, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.heldAcks.acks))
+	s.acks.releaseAcks()
+	if !s.env.Syncs.Due() || len(s.acks.pending) != 1 {
+		t.Errorf("later, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.acks.pending))
 	}
 }
 
 func TestNothingIsClosedPastTheDurableCeiling(t *testing.T) {
 	s, _ := syncingReplica()
-	durable, later := s.ceiling, start+stamp.Second
+	durable, later := s.journal.ceiling, start+stamp.Second
 	s.env.Now = later
 	s.Receive(s.id.Members[1].Node, &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Closed: later})
-	if _, closed := s.reportable(); closed != durable || s.watermark[s.home] != durable {
+	if _, closed := s.journal.reportable(); closed != durable || s.watermark[s.home] != durable {
 		t.Errorf("with the ceiling %d on disk, it reports %d and its watermark is %d", durable, closed, s.watermark[s.home])
 	}
 	syncNow(s)
-	if _, closed := s.reportable(); closed != later || s.watermark[s.home] != later {
+	if _, closed := s.journal.reportable(); closed != later || s.watermark[s.home] != later {
 		t.Errorf("after the sync it reports %d and its watermark is %d, not %d", closed, s.watermark[s.home], later)
 	}
 }
 
 func TestTheCeilingIsRaisedEarlyAndHoldsNoFrames(t *testing.T) {
 	s, _ := syncingReplica()
-	s.raiseClosed(s.ceiling - CeilingLead/4)
-	if syncs := &s.env.Syncs; !syncs.Due() || syncs.Barred() || s.promisedClosed() != s.closed {
-		t.Errorf("%+v, with %d of %d promised", *syncs, s.promisedClosed(), s.closed)
+	s.group.raiseClosed(s.journal.ceiling - CeilingLead/4)
+	if syncs := &s.env.Syncs; !syncs.Due() || syncs.Barred() || s.journal.promisedClosed() != s.closed {
+		t.Errorf("%+v, with %d of %d promised", *syncs, s.journal.promisedClosed(), s.closed)
 	}
 }
 
 func TestAFenceHoldsFramesUntilASyncThatBeganAfterIt(t *testing.T) {
 	s, _ := syncingReplica()
 	s.env.Syncs.Begin()
-	s.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
+	s.joining.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
 	s.env.Syncs.End()
 	s.Synced()
 	if !s.env.Syncs.Barred() || !s.env.Syncs.Due() {
@@ -103,7 +105,7 @@ func TestAFenceHoldsFramesUntilASyncThatBeganAfterIt(t *testing.T) {
 func TestPeersHearOnlyOfADurableStableTime(t *testing.T) {
 	s, out := syncingReplica()
 	s.stable = start
-	s.raiseClosed(s.ceiling + 1)
+	s.group.raiseClosed(s.journal.ceiling + 1)
 	s.Tick(true)
 	before := out.progress.Stable
 	syncNow(s)
@@ -121,13 +123,13 @@ func TestEntriesOfAFencedPeerAreNeverStored(t *testing.T) {
 			run.Entries[0].Safe = 0
 			s.Receive(s.id.Members[1].Node, &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Run: run})
 			if fenced {
-				s.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
+				s.joining.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
 			}
 			if held := s.logged()[1]; held != 0 {
 				t.Fatal("the entry is held before its sync")
 			}
 			restarted := replayFrames(t, s.env.Journal.Take())
-			restarted.recoverStaged(true)
+			restarted.group.recoverStaged(true)
 			syncNow(s)
 			for _, r := range []*Replica{s, restarted} {
 				if stored := r.logged()[1] == 1; stored == fenced {
@@ -142,13 +144,14 @@ func TestWhereWorkQueuesTheThirdReplicaGetsLongerButNotForEver(t *testing.T) {
 	s, _ := activeReplica()
 	syncNow(s)
 	s.env.Queueing = stamp.Second
-	s.acknowledge(writer{seq: 1}, start, 0)
+	s.acks.await(writer{seq: 1}, false)
+	s.acks.committed([]*mvcc.Entry{{Seq: 1, From: start, Safe: start}})
 	s.env.Mono += 40 * ms
-	if s.releaseAcks(); s.env.Syncs.Due() || len(s.heldAcks.acks) != 1 {
-		t.Errorf("after 40 ms, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.heldAcks.acks))
+	if s.acks.releaseAcks(); s.env.Syncs.Due() || len(s.acks.pending) != 1 {
+		t.Errorf("after 40 ms, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.acks.pending))
 	}
 	s.env.Mono += 20 * ms
-	if s.releaseAcks(); !s.env.Syncs.Due() {
+	if s.acks.releaseAcks(); !s.env.Syncs.Due() {
 		t.Error("no sync is due after 60 ms")
 	}
 }

@@ -28,7 +28,7 @@ type tidings struct {
 // twinLag is how far a stream waits for a scope's group. One that is further behind is out.
 const twinLag = 2 * IdleBeat
 
-func (s *Replica) unscoped() keyspace.Shard { return s.env.Map.ShardIn(topology.Everywhere, s.shard) }
+func (s *seat) unscoped() keyspace.Shard { return s.env.Map.ShardIn(topology.Everywhere, s.shard) }
 
 func (s *Replica) addTwin() {
 	t := &s.env.tidings
@@ -46,7 +46,7 @@ func (s *Replica) dropTwin() {
 }
 
 // tellOfScopes sends tidings along the direct streams, and notes how far those may now vouch.
-func (s *Replica) tellOfScopes() {
+func (s *streams) tellOfScopes() {
 	s.toldThrough = 0
 	for _, twin := range s.env.tidings.twins[s.shard] {
 		watermark, o := twin.watermark[s.home], twin.local()
@@ -55,7 +55,7 @@ func (s *Replica) tellOfScopes() {
 			continue
 		}
 		s.toldThrough = recovery.Earliest(s.toldThrough, watermark)
-		twin.coverGiven(watermark)
+		twin.journal.coverGiven(watermark)
 		m := &wire.Tidings{Set: twin.regions, Origin: s.home, Epoch: o.epoch, Held: o.held(), Branches: o.branches(), Watermark: watermark}
 		for i := range s.subs {
 			if sub := &s.subs[i]; s.direct(sub) && !m.Set.Has(sub.node.Region()) && s.roomFor(sub) > 0 {
@@ -65,7 +65,7 @@ func (s *Replica) tellOfScopes() {
 	}
 }
 
-func (s *Replica) onTidings(m *wire.Tidings) {
+func (s *inbound) onTidings(m *wire.Tidings) {
 	all := s.env.tidings.latest[s.shard]
 	i := slices.IndexFunc(all, func(t wire.Tidings) bool { return t.Set == m.Set && t.Origin == m.Origin })
 	if i < 0 {
@@ -76,7 +76,7 @@ func (s *Replica) onTidings(m *wire.Tidings) {
 }
 
 // passOnTidings sends those of an origin to each replica of the scopes in region r.
-func (s *Replica) passOnTidings(origin, r stamp.Region) {
+func (s *streams) passOnTidings(origin, r stamp.Region) {
 	for _, m := range s.env.tidings.latest[s.shard] {
 		if m.Origin != origin || !m.Set.Has(r) || m.Set.Has(s.home) {
 			continue
@@ -89,11 +89,16 @@ func (s *Replica) passOnTidings(origin, r stamp.Region) {
 	}
 }
 
-func (s *Replica) tickTidings() {
+func (s *inbound) tickTidings() {
 	if s.regions != topology.Everywhere {
 		s.takeTidings()
-		return
+	} else {
+		s.streams.passOnMissedTidings()
 	}
+}
+
+// passOnMissedTidings sends them to the regions that no longer hear their origins.
+func (s *streams) passOnMissedTidings() {
 	if s.env.Scopes == nil || s.env.Mono-s.passedOnAt < renewEvery {
 		return
 	}
@@ -109,7 +114,7 @@ func (s *Replica) tickTidings() {
 
 // takeTidings raises the watermarks for which the replica lacks no entry. While a region's
 // final time is being found they must stand still, or aggregators would find different ones.
-func (s *Replica) takeTidings() {
+func (s *inbound) takeTidings() {
 	for _, m := range s.env.tidings.latest[s.unscoped()] {
 		r, o := m.Origin, &s.origins[m.Origin]
 		if m.Set != s.regions || r == s.home || (s.env.Retired&^s.env.Sealed)&(1<<r) != 0 {
@@ -117,7 +122,7 @@ func (s *Replica) takeTidings() {
 		}
 		if m.Watermark > s.watermark[r] && m.Epoch == o.epoch && !o.forked && o.held() == m.Held && o.branches() == m.Branches {
 			s.watermark[r] = m.Watermark
-			s.progressed()
+			s.replica.progressed()
 		}
 	}
 }

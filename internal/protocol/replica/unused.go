@@ -13,7 +13,7 @@ import (
 
 // takesOldRow reports whether a file's row gets a ticket, as it does if its key has no history.
 // A row may also replace a fill whose revision proves that to be older.
-func (s *Replica) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, reply *wire.Reply, miss *mvcc.Miss) bool {
+func (s *versions) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, reply *wire.Reply, miss *mvcc.Miss) bool {
 	shown, _ := s.store.Find(hash, req.Keys[0], view)
 	switch {
 	case len(reply.Marks) > 0:
@@ -26,16 +26,4 @@ func (s *Replica) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, r
 	}
 	miss.Forgetful = s.forgetful()
 	return true
-}
-
-// forgetful reports whether some key may have had writes of which the replica has no record.
-func (s *Replica) forgetful() bool { return s.store.Forgot || s.gate.LastLoss() != 0 }
-
-// noteForgotten records that the replica lacks history which it did not purge itself. A purge
-// needs no such record, since the journal keeps the tombstone until the next checkpoint's Meta.
-func (s *Replica) noteForgotten() {
-	if !s.store.Forgot {
-		s.store.Forgot = true
-		s.saveMeta()
-	}
 }

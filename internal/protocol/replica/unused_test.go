@@ -10,12 +10,12 @@ import (
 
 func TestNoKeyIsUnusedAfterItsEvictionOrALoss(t *testing.T) {
 	s, _ := activeReplica()
-	s.admit(remoteEntry(start-stamp.Second/2, 0, 3))
+	s.intake.admit(remoteEntry(start-stamp.Second/2, 0, 3))
 	evictAll(t, s)
 	loss := wire.Loss{At: start - 100*ms, Hides: start - 100*ms}
 	s.watermark = stamp.Vector{start + ms, start + ms}
 	missOf := func(key string) *mvcc.Miss {
-		return s.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte(key)}, Era: loss.At, Load: &wire.LoadOptions{Unused: true}}).Miss
+		return s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte(key)}, Era: loss.At, Load: &wire.LoadOptions{Unused: true}}).Miss
 	}
 	if miss := missOf("fare"); miss != nil {
 		t.Errorf("an evicted key gets the miss %+v", miss)
@@ -31,9 +31,9 @@ func TestNoKeyIsUnusedAfterItsEvictionOrALoss(t *testing.T) {
 func TestAJournalOfAnEarlierReleaseCountsAsForgetful(t *testing.T) {
 	for _, current := range []bool{true, false} {
 		s, _ := activeReplica()
-		meta := s.nextMeta()
+		meta := s.journal.nextMeta()
 		meta.Remembers = meta.Remembers && current
-		if s.replayMeta(meta); s.forgetful() == current {
+		if s.replaying.replayMeta(meta); s.forgetful() == current {
 			t.Errorf("after a Meta that remembers: %v, the replica is forgetful: %v", current, s.forgetful())
 		}
 	}

@@ -9,12 +9,12 @@ func TestSettlingAheadTakesWorkOffTheNextTick(t *testing.T) {
 		s, _ := activeReplica()
 		for seq := range uint64(entries) {
 			e := loggedAt(seq + 1).Run.Entries[0]
-			s.admit(e)
+			s.intake.admit(e)
 			s.store.Horizon.Raise(e.Origin, e.Safe)
 		}
 		s.Tick(false)
 		for more := ahead > 0; more; {
-			more = s.SettleAhead(step) > 0
+			more = s.upkeep.SettleAhead(step) > 0
 		}
 		before := s.unsettled()
 		if s.Tick(false); (s.unsettled() == before) != (ahead > 0) {
@@ -31,9 +31,9 @@ func TestOnlyTheGroupsOwnWritesCountAsCommits(t *testing.T) {
 	s, _ := activeReplica()
 	local, remote := loggedAt(1).Run.Entries[0], loggedAt(2).Run.Entries[0]
 	remote.Origin = 1
-	s.admit(local)
-	s.admit(remote)
-	if first, second := s.TakeCommits(), s.TakeCommits(); first != 1 || second != 0 {
+	s.intake.admit(local)
+	s.intake.admit(remote)
+	if first, second := s.intake.TakeCommits(), s.intake.TakeCommits(); first != 1 || second != 0 {
 		t.Errorf("took %d commits, and then %d", first, second)
 	}
 }

@@ -31,10 +31,12 @@ const (
 // before it had the fence, and so holds it by the time that its own pass begins. If the
 // coordinator's region is retired, the others look again once they have all that it has left.
 type vacancy struct {
+	vacancyUses
+
 	of occasion
 
-	// spilled visits the entries that were on disk when the pass began, wherever they are by now.
-	spilled         spill.Walk
+	// onDisk visits the entries that were on disk when the pass began, wherever they are by now.
+	onDisk          spill.Walk
 	cursor          uint64
 	ended, occupied bool
 	// lapsed is the latest time at which a key of the prefix was written or expired.
@@ -52,61 +54,46 @@ type occasion struct {
 	retired uint8
 }
 
-func (s *Replica) occasion() occasion { return occasion{s.env.Scopes.Version, s.life, s.env.Retired} }
+func (s *vacancy) occasion() occasion { return occasion{s.env.Scopes.Version, s.life, s.env.Retired} }
 
-// awaitsRetired reports whether more writes of a retired region may come.
-func (s *Replica) awaitsRetired() bool {
-	for r := range topology.RegionsIn(s.env.Retired) {
-		if s.regions.Has(r) && !s.holdsAll(r) {
-			return true
-		}
-	}
-	return false
-}
-
-// Vacancy returns the replica's finding for the change that is under way.
-func (s *Replica) Vacancy() Vacancy {
-	v, table := &s.vacancy, s.env.Scopes
+func (s *vacancy) Vacancy() Vacancy {
+	table := s.env.Scopes
 	switch {
-	case !s.Serving():
+	case !s.neighbours.Serving():
 		return Looking
 	case s.awaitsRetired() && table.Abandons(s.env.Map) != 0:
 		return Looking // the era that this begins must not outrank a loss that is yet to be found
 	case table.Of([]byte(table.Change.Prefix)) != s.regions:
 		return Vacant
-	case v.of != s.occasion() || !v.ended:
+	case s.of != s.occasion() || !s.ended:
 		return Looking
-	case v.occupied:
+	case s.occupied:
 		return Occupied
-	case v.lapsed != 0 && v.lapsed >= s.purgeLine():
+	case s.lapsed != 0 && s.lapsed >= s.purgeLine():
 		return Vacated
-	case v.unsaved:
+	case s.unsaved:
 		return Looking
 	}
 	return Vacant
 }
 
-// WantsCheckpoint reports whether the replica cannot be Vacant before another.
-func (s *Replica) WantsCheckpoint() bool { return s.vacancy.unsaved && !s.vacancy.occupied }
+func (s *vacancy) WantsCheckpoint() bool { return s.unsaved && !s.occupied }
 
-// CheckpointKept says that the journal has dropped all that came before the last checkpoint.
-func (s *Replica) CheckpointKept() { s.vacancy.unsaved = s.vacancy.unsaved && !s.vacancy.saving }
+func (s *vacancy) CheckpointKept() { s.unsaved = s.unsaved && !s.saving }
 
-// SeekKeys goes on with the pass for about so many keys, and returns how many it did not use.
-func (s *Replica) SeekKeys(budget int) (left int) {
-	v := &s.vacancy
-	if !s.Serving() {
-		*v = vacancy{}
+func (s *vacancy) SeekKeys(budget int) (left int) {
+	if !s.neighbours.Serving() {
+		*s = vacancy{vacancyUses: s.vacancyUses}
 		return budget
 	}
 	if s.Vacancy() != Looking {
 		return budget
 	}
-	if v.of != s.occasion() {
+	if s.of != s.occasion() {
 		if s.awaitsRetired() {
 			return budget
 		}
-		*v = vacancy{of: s.occasion(), spilled: s.spilled.Walk(allOrigins)}
+		*s = vacancy{vacancyUses: s.vacancyUses, of: s.occasion(), onDisk: s.spilled.Walk(allOrigins)}
 		for _, e := range s.own().after(s.own().firm) {
 			s.meetKey(e.Key, &e.Record, false)
 		}
@@ -115,20 +102,20 @@ func (s *Replica) SeekKeys(budget int) (left int) {
 			budget--
 		}
 	}
-	for budget > 0 && !v.spilled.Done() {
-		if e := v.spilled.Next(); e != nil {
+	for budget > 0 && !s.onDisk.Done() {
+		if e := s.onDisk.Next(); e != nil {
 			s.meetKey(e.Key, &e.Record, false)
 			budget -= spilledKeys * int(refillCost+e.Bytes()/refillBytes)
 		}
 	}
-	for budget > 0 && !v.ended {
+	for budget > 0 && !s.ended {
 		budget--
-		v.cursor = s.store.ScanAll(v.cursor, func(key []byte, r mvcc.Record) {
+		s.cursor = s.store.ScanAll(s.cursor, func(key []byte, r mvcc.Record) {
 			s.meetKey(key, &r, true)
 			budget--
 		})
-		v.ended = v.cursor == 0 || v.occupied
-		v.unsaved = v.ended && s.env.Counters.Evictions > 0
+		s.ended = s.cursor == 0 || s.occupied
+		s.unsaved = s.ended && s.env.Counters.Evictions > 0
 	}
 	return budget
 }
@@ -137,28 +124,31 @@ func (s *Replica) SeekKeys(budget int) (left int) {
 const spilledKeys = 16
 
 // seeksOnDisk reports whether a pass has yet to read some of what was spilled.
-func (s *Replica) seeksOnDisk() bool {
-	return !s.vacancy.spilled.Done() && s.vacancy.of == s.occasion()
+func (s *vacancy) seeksOnDisk() bool {
+	return !s.onDisk.Done() && s.of == s.occasion()
 }
 
 // meetKey takes one record of the pass. One that is stored may have been replaced.
-func (s *Replica) meetKey(key []byte, r *mvcc.Record, stored bool) {
+func (s *vacancy) meetKey(key []byte, r *mvcc.Record, stored bool) {
 	if !s.env.Scopes.Change.Covers(key) {
 		return
 	}
-	v := &s.vacancy
 	_, marked := mvcc.FirstMark(r)
 	if !marked && !mvcc.Live(r, s.env.Now) {
-		v.lapsed = max(v.lapsed, mvcc.Lapse(r), 1)
+		s.lapsed = max(s.lapsed, mvcc.Lapse(r), 1)
 		return
 	}
 	if stored {
 		hash := keyspace.Hash(key)
 		top, _ := s.store.Find(hash, key, &mvcc.Everything)
 		if !mvcc.Live(&top, s.env.Now) && s.store.CountMarks(hash, key, top.Version) == 0 {
-			v.lapsed = max(v.lapsed, mvcc.Lapse(&top), 1)
+			s.lapsed = max(s.lapsed, mvcc.Lapse(&top), 1)
 			return
 		}
 	}
-	v.occupied = true
+	s.occupied = true
+}
+
+func (s *vacancy) checkpointBegan() {
+	s.saving = s.ended
 }

@@ -9,17 +9,17 @@ import (
 
 func TestAPrefixThatWasEvictedIsVacantOnlyOnceTheJournalHasNoneOfIt(t *testing.T) {
 	s, _ := activeReplica()
-	s.admit(remoteEntry(start, 0, 3))
+	s.intake.admit(remoteEntry(start, 0, 3))
 	evictAll(t, s)
 	s.env.Counters.Evictions++
 	s.current, s.watermark[s.home], s.purged = true, start, start+2*s.env.Tuning.Grace
 	s.env.Scopes = &topology.Scopes{Change: topology.Scope{Prefix: "fare"}}
-	s.BeginCheckpoint() // it may have passed the value before its eviction
-	s.SeekKeys(math.MaxInt)
+	s.checkpoint.BeginCheckpoint() // it may have passed the value before its eviction
+	s.vacancy.SeekKeys(math.MaxInt)
 	for _, want := range []Vacancy{Looking, Vacant} {
-		if s.CheckpointKept(); s.Vacancy() != want || s.WantsCheckpoint() != (want == Looking) {
-			t.Errorf("the finding is %d, not %d, and a checkpoint is wanted: %v", s.Vacancy(), want, s.WantsCheckpoint())
+		if s.vacancy.CheckpointKept(); s.vacancy.Vacancy() != want || s.vacancy.WantsCheckpoint() != (want == Looking) {
+			t.Errorf("the finding is %d, not %d, and a checkpoint is wanted: %v", s.vacancy.Vacancy(), want, s.vacancy.WantsCheckpoint())
 		}
-		s.BeginCheckpoint()
+		s.checkpoint.BeginCheckpoint()
 	}
 }

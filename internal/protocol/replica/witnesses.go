@@ -31,20 +31,14 @@ func (w *Witnesses) Add(more Witnesses) {
 	w.Nodes, w.Regions = slices.Compact(nodes), w.Regions|more.Regions
 }
 
-// NoteUnproved says that the journal which was replayed may be older than the last one that the
-// node wrote. The replica remembers that, through further restarts, until it is active again.
-func (s *Replica) NoteUnproved() {
-	s.history.unproved, s.gate.Unsaved = true, true
-}
-
 // mostUnproved reports whether two or three of the group's disks are unproved.
-func (s *Replica) mostUnproved(a, b *answer) bool {
+func (s *inquiry) mostUnproved(a, b *answer) bool {
 	return a.Unproved && b.Unproved || s.history.unproved && (a.Unproved || b.Unproved)
 }
 
 // awaitsWitnesses reports whether a group without two proved disks must go on waiting.
-func (s *Replica) awaitsWitnesses() bool {
-	s.awaited = Witnesses{Nodes: s.silentHolders(), Regions: s.unheardRegions() | s.unheardOutsiders()}
+func (s *refounding) awaitsWitnesses() bool {
+	s.awaited = Witnesses{Nodes: s.inquiry.silentHolders(), Regions: s.inquiry.unheardRegions() | s.inquiry.unheardOutsiders()}
 	if s.awaited.IsZero() || s.founding() {
 		return false
 	}
@@ -54,7 +48,7 @@ func (s *Replica) awaitsWitnesses() bool {
 
 // silentHolders returns the peers that have not answered lately. A node that is only
 // about to take a replica over cannot answer for it.
-func (s *Replica) silentHolders() (nodes []topology.NodeID) {
+func (s *inquiry) silentHolders() (nodes []topology.NodeID) {
 	group := s.env.Map.Group(s.home, s.shard)
 	for _, j := range s.others() {
 		if a, holder := s.heard(j), group[j].Holder.Node; a == nil || a.node != holder && !a.Complete {
@@ -65,7 +59,7 @@ func (s *Replica) silentHolders() (nodes []topology.NodeID) {
 }
 
 // unheardRegions has a bit for each other region that holds the shard, and has not answered lately.
-func (s *Replica) unheardRegions() (regions uint8) {
+func (s *inquiry) unheardRegions() (regions uint8) {
 	for r := range s.remotes {
 		heard := slices.ContainsFunc(s.answers, func(a answer) bool { return a.node.Region() == r && s.isRecentFar(&a) })
 		if !heard && s.env.Map.Group(r, s.shard) != (topology.Group{}) {
@@ -77,7 +71,7 @@ func (s *Replica) unheardRegions() (regions uint8) {
 
 // unheardOutsiders has a bit for each region that does not hold the shard, and has sent no ping.
 // Those have no replica to ask, but their pings show whether this node's disk is old.
-func (s *Replica) unheardOutsiders() (regions uint8) {
+func (s *inquiry) unheardOutsiders() (regions uint8) {
 	for r := range s.env.Map.LiveIn(topology.Everywhere) {
 		if !s.regions.Has(r) && len(s.env.Map.Regions[r].Groups) > 0 {
 			regions |= 1 << r

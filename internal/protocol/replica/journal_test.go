@@ -32,7 +32,7 @@ func metaAt(horizon, purged stamp.Time) *wire.Meta {
 
 func replay(t *testing.T, s *Replica, m wire.Message) {
 	t.Helper()
-	if err := s.Replay(m); err != nil {
+	if err := s.replaying.Replay(m); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -40,7 +40,7 @@ func replay(t *testing.T, s *Replica, m wire.Message) {
 func TestReplayHoldsOnlyWhatALaterMetaStillNeeds(t *testing.T) {
 	const entries, horizon, purged = 1000, 990, 980
 	s, meta := restartedReplica(), metaAt(horizon, purged)
-	s.Foresee(meta)
+	s.replaying.Foresee(meta)
 	l := &s.origins[1].logs[0]
 	for seq := range uint64(entries) {
 		replay(t, s, loggedAt(seq+1))
@@ -58,7 +58,7 @@ func TestAHorizonDoesNotOutliveItsData(t *testing.T) {
 	s := restartedReplica()
 	journal := []wire.Message{metaAt(1000, 1000), &wire.Cleared{}}
 	for _, m := range journal {
-		s.Foresee(m)
+		s.replaying.Foresee(m)
 	}
 	for seq := range uint64(2 * replayTogether) {
 		journal = append(journal, loggedAt(seq+1))
@@ -82,7 +82,7 @@ func TestACopyJournalsOnlyWhatTheReplicaLacks(t *testing.T) {
 		step.Records = append(step.Records, wire.KeyRecord{Key: []byte(key), Record: record(2)})
 	}
 	peer := s.id.Members[1].Node
-	s.source, s.scope, s.askedAt = peer, wholeCopy, start
+	s.copying.source, s.copying.scope, s.copying.askedAt = peer, wholeCopy, start
 	s.env.Journal.Take()
 	s.Receive(peer, step)
 
@@ -114,7 +114,7 @@ func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 		fill.Own(seen.Key, nil)
 		seen.Origin = 1
 		if foresee {
-			s.Foresee(meta)
+			s.replaying.Foresee(meta)
 		}
 		replay(t, s, &wire.Logged{Origin: 2, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{fill}}})
 		replay(t, s, metaAt(0, 0))

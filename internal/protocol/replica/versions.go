@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// versions judges one key by all that the replica holds of it: which version a write must beat,
+// and whether a fill, a mark or a change of TTL can still count.
+type versions struct {
+	versionsUses
+
+	leads leads
+}
+
+// deletesValue reports whether req deletes a key that is stored, which always works.
+func (s *versions) deletesValue(req *wire.Request) bool {
+	key := req.Keys[0]
+	held, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	return req.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
+}
+
+// showVersion adds what an export needs to know of a key, or a write that must beat its version.
+func (s *versions) showVersion(req *wire.Request, hash uint64, key []byte, k *readrule.Key, rd *readrule.Reading) {
+	value, record, reply := &k.Value, &k.Record, &rd.Reply
+	if req.Versions {
+		value.Version = s.versionAgainst(req.Against, hash, key, record)
+		s.showRetained(req, hash, key, record, value)
+		reply.Safe = max(reply.Safe, s.madeBy(value.Version, record, k.Entry, req.ExactAfter))
+	}
+	if req.Verb == wire.Peek {
+		highest, madeBy, deleted := s.highestVersion(hash, key, req.ExactAfter)
+		value.Deleted = deleted
+		value.Bytes, value.Packed, value.Version, reply.Safe = nil, false, highest, max(reply.Safe, madeBy)
+	}
+	value.Retimed, reply.Cursor = mvcc.RetimedBy(record), uint64(s.versionCeiling(req.Arrived))
+}
+
+// madeBy returns when the write of a version had been made, given a record that was
+// found for its key. A version may lead the clock, as its ID does. Up to exactAfter, it may be a mere bound.
+func (s *versions) madeBy(version stamp.Version, found *mvcc.Record, e *mvcc.Entry, exactAfter stamp.Time) stamp.Time {
+	switch {
+	case version != found.Version:
+		return version.Time
+	case e == nil && version.Time > exactAfter:
+		return min(version.Time, s.store.Horizon.Max(), mvcc.StampOf(found))
+	case e == nil:
+		return min(version.Time, s.store.Horizon.Max())
+	}
+	return min(version.Time, e.From)
+}
+
+// lostFill returns the tombstone of a fill that can never be shown. If it may reach a replica that has
+// purged a higher one, it has no rank. Misses there would take its version, and their fills lose
+// wherever the higher one remains or is replayed. None was purged if the key still has what its miss saw.
+func (s *versions) lostFill(req *wire.Request) mvcc.Record {
+	lost, miss := mvcc.LostFill(&req.Record), mvcc.MissOf(&req.Record)
+	if max(miss.Floor, miss.Version.Time) >= s.stable-s.env.Tuning.Grace {
+		return lost
+	}
+	if shown, _ := s.findAsRead(req); shown.Version == miss.Version {
+		return lost
+	}
+	return mvcc.Unrank(&lost)
+}
+
+// isReplaced reports whether a key has had a write of a later time than a version. A fill
+// stands for the one that its miss saw, unless the version is so old that it may have seen none.
+func (s *versions) isReplaced(key []byte, version stamp.Version) bool {
+	top, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	return version.Time < top.Version.Time && (top.Flags&mvcc.Filled == 0 || !s.tooOld(version.Time))
+}
+
+// tooOld reports whether a write that was made at a time must be refused, since
+// tombstones that beat it may be gone.
+func (s *versions) tooOld(born stamp.Time) bool {
+	return born < max(s.closed-s.env.Tuning.Grace, s.gate.LastLoss(), s.bar)
+}
+
+// mayDelete reports whether key has a value, or else takes its tombstone out of the
+// allowance for absent keys.
+func (s *versions) mayDelete(key []byte) bool {
+	record, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	if record.Flags&mvcc.Dead == 0 || keyspace.Reserved(key) {
+		return true
+	}
+	if s.env.AbsentBytes <= 0 {
+		return false
+	}
+	s.env.AbsentBytes -= int64(table.Footprint(key, &record))
+	return true
+}
