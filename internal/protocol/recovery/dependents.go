@@ -4,7 +4,7 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // The audit misses a restore if no replica got any of the lost history. A write that depends
 // on a time of that history still shows it, so a group that has resumed from suspect disks
-// asks the question of an inquest too. While some node may yet explain such a time, the
+// asks the question of a dependency check too. While some node may yet explain such a time, the
 // group exchanges nothing with the replicas that hold the write, which keeps it invisible.
 //
 // Disks are suspect if those of some group of the region are copies, or were outlived by what

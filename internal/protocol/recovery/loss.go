@@ -109,7 +109,7 @@ func (g *Gate) inLoss(req *wire.Request, r stamp.Region) bool {
 	return max(req.Cut[r], req.Before[r]) > loss.Recovered // the rest of a snapshot may show a dependent
 }
 
-// narrowed returns zero unless an inquest was held since the lost epoch began.
+// narrowed returns zero unless a dependency check was held since the lost epoch began.
 func narrowed(loss *wire.Loss) topology.NarrowLoss {
 	if loss.Until != 0 || loss.Epoch == 0 || uint64(loss.Destroyed.To) <= loss.Epoch {
 		return topology.NarrowLoss{}

@@ -11,8 +11,8 @@ import (
 // floor may never get further: if another region dies, its history ends there. The write would
 // stay hidden, and go with that region's retirement.
 //
-// So a plain read can show every write of its region at once. Most wait at their entry
-// servers, which then mark them Homebound. Those wait here that come from another region, or
+// So a plain read can show every write of its region at once. Most wait at their
+// gateways, which then mark them Homebound. Those wait here that come from another region, or
 // that had to get their versions without delay.
 
 // writeOnArrival lets a write go on, or holds it for its past.

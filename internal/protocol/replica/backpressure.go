@@ -124,7 +124,7 @@ func (s *writes) writeOrHold(from topology.NodeID, req *wire.Request) {
 	s.env.Counters.Paced++
 }
 
-// holdWrite returns a copy of a write, whose entry server is told to wait.
+// holdWrite returns a copy of a write, whose gateway is told to wait.
 func (s *writes) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
 	w := s.reads.newWaiter(from, req)
 	w.req.Record.Value = bytes.Clone(req.Record.Value)

@@ -80,9 +80,9 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 			}
 			s.Receive(topology.MakeID(m.(*wire.Append).Origin, 1), m)
 		}
-		s.upkeep.tickUpkeep()
+		s.upkeep.tick()
 		s.streams.farDue = true
-		s.streams.flushStreams()
+		s.streams.flush()
 		out.out.Take()
 		env.Journal.Take()
 		spent += time.Since(began)

@@ -49,7 +49,7 @@ type origin struct {
 	refilled uint8
 	// forked says that the logs have two histories in this epoch.
 	forked bool
-	feed
+	inboundStream
 }
 
 func (o *origin) held() (p wire.Positions) {

@@ -193,7 +193,7 @@ func (s *inquiry) stoppedAt() stamp.Time {
 }
 
 func (s *inquiry) heardEveryFarReplica() bool {
-	for node := range s.witnesses {
+	for node := range s.otherReplicas {
 		if node.Region() != s.home && !slices.ContainsFunc(s.answers, func(a answer) bool { return a.node == node }) {
 			return false
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // A watermark trails the writes, so the last ones in a journal depend on times that no
-// watermark in it covers. An inquest would take them for dependents of lost writes, even
+// watermark in it covers. A dependency check would take them for dependents of lost writes, even
 // if no journal had lost a byte.
 //
 // So a node is a Lamport clock: it stamps its writes above all that the entries in its

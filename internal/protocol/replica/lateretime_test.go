@@ -8,7 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// Its entry server was paused, and another replica may have had the finisher's copy already.
+// Its gateway was paused, and another replica may have had the finisher's copy already.
 func TestALateChangeOfTTLRepeatsNoValueWhoseTombstoneMayBePurged(t *testing.T) {
 	const old, longAgo = start - 9*stamp.Second, start - 5*stamp.Second
 	id := stamp.Version{Time: start}

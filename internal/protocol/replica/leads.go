@@ -42,7 +42,7 @@ func (l *leads) leapt(now, mono stamp.Time) bool { return now-mono > l.offset+10
 
 func (l *leads) tick(now, mono stamp.Time) {
 	if l.since == 0 || l.leapt(now, mono) {
-		l.addSettled(now) // for a checkpoint, or an entry server that has yet to follow
+		l.addSettled(now) // for a checkpoint, or a gateway that has yet to follow
 	}
 	if now-l.since > MaxLateness/2 {
 		*l = leads{earlier: l.recent, since: now, rest: max(l.rest, l.earlier.upTo)}

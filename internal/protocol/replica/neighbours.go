@@ -159,7 +159,7 @@ func (s *neighbours) HeardSince(t stamp.Time) bool {
 func (s *neighbours) shardMemory() (full bool, headroom int64) {
 	full, headroom = s.groupMemory()
 	for r := range s.remotes {
-		f := &s.origins[r].feed
+		f := &s.origins[r].inboundStream
 		full = full || f.far.Full && s.env.Mono-f.farAt < stamp.Second
 		// Writes that wait for a region when it is cut off go on before MaxHold.
 		if s.env.Mono-f.farAt < stillAfter {
@@ -220,7 +220,7 @@ func (s *neighbours) behindOnlyWhereStarved() bool {
 }
 
 func (s *neighbours) listen(r stamp.Region) nodeview.Hearing {
-	f := &s.origins[r].feed
+	f := &s.origins[r].inboundStream
 	return s.env.Hear(r, &nodeview.Inbound{Held: max(s.watermark[r], s.knownReach(r)), Direct: f.direct, Patience: f.patience})
 }
 
@@ -244,7 +244,7 @@ func (s *neighbours) silentRegions() (regions uint8) {
 // that hears nothing from here is on a link that is about to time out. One that
 // is delivering an old backlog has only just come back.
 func (s *neighbours) failing(r stamp.Region) bool {
-	f := &s.origins[r].feed
+	f := &s.origins[r].inboundStream
 	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && s.env.Now-f.direct < staleAfter
 }
 

@@ -161,7 +161,7 @@ func (s *repair) bestDetour(r stamp.Region, failing bool) (helper topology.NodeI
 		best = max(f.direct, min(f.detoured, s.watermark[r]))
 	}
 	for q := range s.remotes {
-		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
+		if via := &s.origins[q].inboundStream; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
 			helper, best = via.farNode, via.far.Watermark[r]
 		}
 	}

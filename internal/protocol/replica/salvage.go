@@ -188,8 +188,8 @@ func (s *salvaging) salvageMustWait() bool {
 	return crowded && s.phase == wire.Active && s.owesSalvage()
 }
 
-// tickSalvage takes a step of the search, if one is owed.
-func (s *salvaging) tickSalvage() {
+// tick takes a step of the search, if one is owed.
+func (s *salvaging) tick() {
 	if s.gate.Lossy() == 0 {
 		return
 	}

@@ -95,14 +95,14 @@ func TestAnActiveReplicaCommitsAgainWhatACopyBringsOfAnEpochThatIsOver(t *testin
 		// The second copy brings nothing new, and so must cause no more writes.
 		for range 2 {
 			copyStep(s, c.source)
-			s.salvaging.tickSalvage()
+			s.salvaging.tick()
 		}
 		owes := func() bool { return s.salvaging.lostSince(s.salvaging.allStrays()) != 0 }
 		if again := s.own().last; again != c.again || owes() != (again > 0) {
 			t.Errorf("%s: committed %d writes again, want %d; owes a search until they are acknowledged: %t", name, again, c.again, owes())
 		}
 		s.group.commit(s.own().last, 0)
-		s.salvaging.tickSalvage()
+		s.salvaging.tick()
 		if owes() {
 			t.Errorf("%s: it still owes a search", name)
 		}

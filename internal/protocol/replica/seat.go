@@ -83,8 +83,8 @@ func (s *seat) syncAfter() stamp.Time {
 	return s.patience() + min(trips*s.env.Queueing, mostQueueing)
 }
 
-// witnesses yields the holders of the shard's other replicas.
-func (s *seat) witnesses(yield func(topology.NodeID) bool) {
+// otherReplicas yields the holders of the shard's other replicas.
+func (s *seat) otherReplicas(yield func(topology.NodeID) bool) {
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if !s.env.Map.Live(r) {
 			continue

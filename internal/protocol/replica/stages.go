@@ -97,7 +97,7 @@ func (s *Replica) activate(closed stamp.Time) {
 	s.copying.unfinished, s.history.end, s.history.unproved = 0, wire.End{}, false
 	s.joining.begin(0, wire.Mark{})
 	for r := range s.origins {
-		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
+		s.origins[r].inboundStream = inboundStream{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
 	}
 	s.gate.ForgetCounterparts()
 	s.journal.saveMeta()

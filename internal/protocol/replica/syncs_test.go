@@ -54,12 +54,12 @@ func TestASlowThirdReplicaCostsNoSyncAndASilentOneDoes(t *testing.T) {
 	s.acks.await(writer{seq: 1}, false)
 	s.acks.committed([]*mvcc.Entry{{Seq: 1, From: start, Safe: start}})
 	s.env.Mono += s.env.Tuning.Heartbeat
-	s.acks.releaseAcks()
+	s.acks.release()
 	if s.env.Syncs.Due() {
 		t.Error("a sync is due after one heartbeat")
 	}
 	s.env.Mono += s.patience()
-	s.acks.releaseAcks()
+	s.acks.release()
 	if !s.env.Syncs.Due() || len(s.acks.pending) != 1 {
 		t.Errorf("later, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.acks.pending))
 	}
@@ -147,11 +147,11 @@ func TestWhereWorkQueuesTheThirdReplicaGetsLongerButNotForEver(t *testing.T) {
 	s.acks.await(writer{seq: 1}, false)
 	s.acks.committed([]*mvcc.Entry{{Seq: 1, From: start, Safe: start}})
 	s.env.Mono += 40 * ms
-	if s.acks.releaseAcks(); s.env.Syncs.Due() || len(s.acks.pending) != 1 {
+	if s.acks.release(); s.env.Syncs.Due() || len(s.acks.pending) != 1 {
 		t.Errorf("after 40 ms, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.acks.pending))
 	}
 	s.env.Mono += 20 * ms
-	if s.acks.releaseAcks(); !s.env.Syncs.Due() {
+	if s.acks.release(); !s.env.Syncs.Due() {
 		t.Error("no sync is due after 60 ms")
 	}
 }

@@ -104,7 +104,7 @@ func (s *streams) passOnMissedTidings() {
 	}
 	s.passedOnAt = s.env.Mono
 	for r := range s.remotes {
-		if f := &s.origins[r].feed; s.env.Mono-f.farAt < silence {
+		if f := &s.origins[r].inboundStream; s.env.Mono-f.farAt < silence {
 			for origin := range topology.RegionsIn(f.far.Silent &^ s.env.Retired) {
 				s.passOnTidings(origin, r)
 			}

@@ -15,7 +15,7 @@ import (
 //
 // Both need an answer from every other region. Until then it waits, and those go on as if
 // this one were cut off.
-type inquest struct {
+type dependencyCheck struct {
 	// verdict is one of the States that await somebody while the replica does, and otherwise empty.
 	verdict State
 	// awaited says whom, if that is AwaitsWitnesses.
@@ -31,8 +31,8 @@ type inquest struct {
 	roll      recovery.RollCall
 }
 
-// needsInquest reports whether the group may have lost a write that anyone was told of.
-func (s *refounding) needsInquest(a, b *answer) bool {
+// needsDependencyCheck reports whether the group may have lost a write that anyone was told of.
+func (s *refounding) needsDependencyCheck(a, b *answer) bool {
 	if s.audit.dating.wrong { // it only dates anew a loss that already hides
 		return false
 	}
@@ -49,11 +49,11 @@ func (s *refounding) mayHide() bool {
 	return s.founding() || !s.firstRelease
 }
 
-// awaitsInquest reports whether the founder has yet to learn if it must hide older values,
+// awaitsDependencyCheck reports whether the founder has yet to learn if it must hide older values,
 // or that it may.
-func (s *refounding) awaitsInquest(a, b *answer) bool {
+func (s *refounding) awaitsDependencyCheck(a, b *answer) bool {
 	s.cleared, s.firstRelease = false, s.inquiry.servedByRelease(a, b)
-	if !s.needsInquest(a, b) {
+	if !s.needsDependencyCheck(a, b) {
 		return false
 	}
 	s.roll.Open(&s.env.View)
