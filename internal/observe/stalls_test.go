@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"regexp"
@@ -17,14 +18,16 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-// stutter holds a process still for 70 ms of every 75, until the test ends. The
+// stutter holds a process still for 70 ms of every 75, until it is told to stop. The
 // stalls are shorter than those that make a node refuse writes.
-func stutter(t *testing.T, pid int) {
+func stutter(t *testing.T, pid int) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
-	t.Cleanup(func() { <-done })
+	stop = func() { cancel(); <-done }
+	t.Cleanup(stop)
 	go func() {
 		defer close(done)
-		for t.Context().Err() == nil {
+		for ctx.Err() == nil {
 			stopped := syscall.Kill(pid, syscall.SIGSTOP)
 			time.Sleep(70 * time.Millisecond)
 			if resumed := syscall.Kill(pid, syscall.SIGCONT); stopped != nil || resumed != nil {
@@ -34,6 +37,7 @@ func stutter(t *testing.T, pid int) {
 			time.Sleep(5 * time.Millisecond)
 		}
 	}()
+	return stop
 }
 
 func metric(t *testing.T, addr, name string) float64 {
@@ -48,16 +52,18 @@ func TestStutteringNodeIsNamed(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devtest.Options{})
 	sick, peer := c.Node("us-east-1"), c.Node("us-east-2")
-	stutter(t, sick.PID)
+	stop := stutter(t, sick.PID)
 	logs := func(node, pattern string) func() bool {
 		return func() bool { return regexp.MustCompile(pattern).Match(testutil.Must(os.ReadFile(c.LogPath(node)))) }
 	}
 	testutil.Eventually(t, "status names it", func() bool {
-		out := string(testutil.Must(exec.Command(devtest.Binary(t), "status", "--dir", c.Dir()).Output()))
-		return strings.Contains(out, "is degraded") && strings.Contains(out, "as under a CPU limit: us-east-1 (")
+		// On a busy machine the others stall too, and may miss a survey or be named beside it.
+		out, err := exec.Command(devtest.Binary(t), "status", "--dir", c.Dir()).Output()
+		return err == nil && strings.Contains(string(out), "is degraded") && strings.Contains(string(out), "as under a CPU limit: us-east-1 (")
 	})
 	testutil.Eventually(t, "its log says so", logs(sick.Name, `level=WARN msg="this node stands still`))
 	testutil.Eventually(t, "a peer's log names it", logs(peer.Name, `level=WARN msg="a peer answers slowly.* peer=us-east-1`))
+	stop() // the rest is on record, and a node that stutters may be too slow to give it
 	conn := testutil.Must(new(rawresp.Pool).Dial(sick.Addr, time.Minute))
 	defer conn.Close()
 	slow := testutil.Must(conn.Do(time.Minute, "SLOWLOG", "GET", "-1"))

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 func TestAWriteWithAnIDDoesNotLoseInSilenceToAPlainOneAheadOfIt(t *testing.T) {
@@ -39,9 +43,11 @@ func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 	for name, writes := range map[string]string{"alone": "SET fare 399\n", "in a run": "SET fare 399\nSET tax 20\n", "behind a write": "SET tax 20\nGET k\nSET fare 399\n"} {
 		t.Run(name, func(t *testing.T) {
 			other := r.dial()
-			// Each try has twice the reads, until the write has surely waited.
+			// Each try has twice the reads, until the write has surely waited. Each read takes a
+			// round between replicas, and a slow machine only lengthens that.
+			const quickestRead = 20 * time.Microsecond
 			for reads := 2000; ; reads *= 2 {
-				c, began := r.dial(), time.Now()
+				c := r.dial()
 				sent := make(chan struct{})
 				go func() {
 					defer close(sent)
@@ -51,7 +57,6 @@ func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 					c.Reply()
 				}
 				other.Expect("SET fare 455", "+OK")
-				firstHalf, wroteAt := time.Since(began), time.Now()
 				for range reads / 2 {
 					c.Reply()
 				}
@@ -65,46 +70,52 @@ func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 					other.Expect("GET fare", "$455")
 					return
 				}
-				if min(firstHalf, time.Since(wroteAt)) > 20*maxStall {
-					t.Fatalf("after %v, the write got %s", time.Since(began), resptest.Text(reply))
+				if time.Duration(reads/2)*quickestRead > 2*maxStall {
+					t.Fatalf("behind %d reads, the write got %s", reads, resptest.Text(reply))
 				}
 			}
 		})
 	}
 }
 
+// Each piece of input arrives while the one before it is handled, so the socket is never found empty.
+// The test says how long their reads take.
 func TestAPromptWriteOnABusyConnectionIsNotTakenForALateOne(t *testing.T) {
-	r := start(t)
-	other := r.dial()
-	for _, underWay := range []int{100, 200, 400, 800} {
-		c := r.dial()
-		// Each reply makes room for another read, so the socket is never found empty.
-		var sentAt []time.Time
-		send := func(command string) {
-			sentAt = append(sentAt, time.Now())
-			_, _ = c.Write([]byte(command))
+	l := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer l.Close()
+	client := testutil.Must(net.Dial("tcp", l.Addr().String()))
+	defer client.Close()
+	c := &plainSession{pipeline: &pipeline{sock: socket.New(testutil.Must(l.Accept())), host: start(t).replicaSet.Hosts[0]}}
+	defer c.sock.Abort()
+	send := func() { testutil.Must(client.Write([]byte("GET k\nSET fare 399\n"))) }
+	lateAfter := func(reads time.Duration) bool {
+		c.noteStep([]*request{plain(node.Get, []byte("k"))}, reads)
+		write := plain(node.Set, []byte("fare"))
+		c.describeWait(write)
+		return write.Queued != 0
+	}
+
+	send()
+	pieces := 0
+	err := c.sock.Serve(func(data []byte) (int, error) {
+		c.beginQueue(len(data))
+		// The write may have come as the last piece's reads began.
+		if lateAfter(maxStall / 2) {
+			return 0, fmt.Errorf("the write of piece %d counts as late", pieces)
 		}
-		for range underWay {
-			send("GETRANGE k 0 0\n")
-		}
-		var wroteAt time.Time
-		for written := false; time.Since(sentAt[0]) < 5*maxStall; c.Reply() {
-			send("GETRANGE k 0 0\n")
-			if !written && time.Since(sentAt[0]) > 2*maxStall {
-				other.Expect("SET fare 455", "+OK")
-				written, wroteAt = true, time.Now()
+		if pieces++; pieces == 20 {
+			if !lateAfter(time.Millisecond) {
+				t.Error("a write that may have waited for over maxStall counts as prompt")
 			}
+			return 0, errQuit
 		}
-		send("SET fare 399\n")
-		for range underWay {
-			c.Reply()
-		}
-		// The server cannot tell when it came among the reads just ahead of it.
-		reply := resptest.Text(c.Reply())
-		earliest := sentAt[max(len(sentAt)-3*underWay, 0)]
-		if strings.Contains(reply, "a key was written") && earliest.Sub(wroteAt) > maxStall {
-			t.Fatalf("%v after the other write, it got %s", earliest.Sub(wroteAt), reply)
-		}
+		send()
+		testutil.Eventually(t, "more has arrived", func() bool { return c.sock.Unread() > 0 })
+		c.endQueue(len(data))
+		return len(data), nil
+	})
+	if !errors.Is(err, errQuit) {
+		t.Error(err)
 	}
 }
 

@@ -3,10 +3,13 @@
 package compat
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func init() {
@@ -42,7 +45,10 @@ func TestIORedisUndoesNoLaterWrite(t *testing.T) {
 			}
 			cluster.Fault(story.before + " us-east-1")
 			if story.before == "cut" {
-				time.Sleep(1500 * time.Millisecond) // until the node knows it
+				struck := resptest.Dial(t, cluster.Node("us-east-1").Addr)
+				testutil.Eventually(t, "the node knows it", func() bool {
+					return strings.HasPrefix(resptest.Text(struck.Do("GET", "fare:0")), "-CLUSTERDOWN")
+				})
 			}
 			if !step() {
 				t.Fatal("the second writes failed")

@@ -12,6 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/wpotel"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestSpansShowTheWaitForAToken(t *testing.T) {
@@ -24,28 +25,32 @@ func TestSpansShowTheWaitForAToken(t *testing.T) {
 	}
 	defer west.Close()
 	ctx, parent := provider.Tracer("test").Start(client.WithSession(t.Context(), client.NewSession()), "booking")
-	cluster.Fault("cut us-east")
-	if err := cluster.Client("us-east-1").Set(ctx, "fare", []byte("399"), 0); err != nil {
-		t.Fatal(err)
+	east, calls := cluster.Client("us-east-1"), 0
+	spanOfCall := func() sdktrace.ReadOnlySpan {
+		spans := recorder.Ended()
+		if calls++; len(spans) != calls {
+			t.Fatalf("%d calls made %d spans", calls, len(spans))
+		}
+		return spans[calls-1]
 	}
-	go cluster.Fault("heal") // the write then has 32 ms to travel
-	if _, _, err := west.Get(ctx, "fare"); err != nil {
-		t.Fatal(err)
-	}
+	// The write has 32 ms to travel, which a busy machine may spend before the read begins.
+	testutil.Eventually(t, "a read's span shows a wait", func() bool {
+		if east.Set(ctx, "fare", []byte("399"), 0) != nil {
+			return false
+		}
+		_, _, err := west.Get(ctx, "fare")
+		read := spanOfCall()
+		waited, _ := new(attribute.NewSet(read.Attributes()...)).Value("waypoint.wait_ms")
+		took := read.EndTime().Sub(read.StartTime()).Seconds() * 1000
+		if read.Name() != "WP.GET" || !read.Parent().Equal(parent.SpanContext()) || waited.AsFloat64() >= took {
+			t.Fatalf("the read's span is %s, with %v, and took %v ms", read.Name(), read.Attributes(), took)
+		}
+		return err == nil && waited.AsFloat64() > 0
+	})
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
 	_ = west.Del(ended, "fare")
-
-	spans := recorder.Ended()
-	if len(spans) != 2 {
-		t.Fatalf("got %d spans", len(spans))
-	}
-	read, failed := spans[0], spans[1]
-	waited, _ := new(attribute.NewSet(read.Attributes()...)).Value("waypoint.wait_ms")
-	took := read.EndTime().Sub(read.StartTime()).Seconds() * 1000
-	if read.Name() != "WP.GET" || !read.Parent().Equal(parent.SpanContext()) || waited.AsFloat64() <= 0 || waited.AsFloat64() >= took {
-		t.Errorf("the read's span is %s, with %v, and took %v ms", read.Name(), read.Attributes(), took)
-	}
+	failed := spanOfCall()
 	if failed.Name() != "WP.DEL" || failed.Status().Code != codes.Error {
 		t.Errorf("the failed call's span is %s, with %v", failed.Name(), failed.Status())
 	}

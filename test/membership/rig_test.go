@@ -32,6 +32,9 @@ var (
 const (
 	patience = 2 * time.Minute
 	home     = "us-east"
+	// longestCall is counted only while the machine runs. The generator itself gives up
+	// after giveUpAfter, just before a write's ID would lapse.
+	longestCall, giveUpAfter = 5 * time.Second, 50 * time.Second
 )
 
 // rig is a dev cluster, and nodes that are started beside it with "waypoint serve".
@@ -202,17 +205,47 @@ func (p *progress) Write(text []byte) (int, error) {
 	return p.text.Write(text)
 }
 
+// watchStalls adds up how long the machine keeps this process waiting, until stop is called.
+func watchStalls() (stop func() time.Duration) {
+	const tick, late = 10 * time.Millisecond, 40 * time.Millisecond
+	total := make(chan time.Duration)
+	go func() {
+		var stalled time.Duration
+		for {
+			slept := time.Now()
+			if time.Sleep(tick); time.Since(slept) > late {
+				stalled += time.Since(slept) - tick
+			}
+			select {
+			case total <- stalled:
+				return
+			default:
+			}
+		}
+	}()
+	return func() time.Duration { return <-total }
+}
+
 // bench runs the checked load, and reports whether all was well.
 func (r *rig) bench(label, file string, length time.Duration, measuring chan<- struct{}) bool {
 	cmd := exec.CommandContext(r.Context(), r.binary, "bench", "--cluster", file, "--json", "--verify", "--warmup", "500ms",
-		"--duration", length.String(), "--rate", fmt.Sprint(*rate), "--keys", fmt.Sprint(*keys))
+		"--duration", length.String(), "--rate", fmt.Sprint(*rate), "--keys", fmt.Sprint(*keys), "--timeout", giveUpAfter.String())
 	stderr := &progress{measuring: measuring}
 	cmd.Stderr = stderr
+	stopWatching := watchStalls()
 	out, err := cmd.Output()
+	limit := longestCall + stopWatching()
 	var s report.Summary
 	if json.Unmarshal(out, &s) != nil || err != nil || s.Aborted+s.AbortedOther+s.Errors > 0 {
 		r.Errorf("bench %s: %v, %d aborted bookings, %d other sessions, %d errors: %v\n%s", label, err, s.Aborted, s.AbortedOther, s.Errors, s.Notes, &stderr.text)
 		return false
+	}
+	slowest := 1000 * s.Verdict.Seconds
+	for _, call := range []report.Timing{report.ReadCall, report.ReadAfterMove, report.WriteCall} {
+		slowest = max(slowest, s.Of(call).Max)
+	}
+	if slowest > float64(limit.Milliseconds()) {
+		r.Errorf("bench %s: a call or the final check took %.0f ms, which is over %v", label, slowest, limit)
 	}
 	booking := s.Of(report.Booking)
 	r.Logf("%s: booking p99 %.1f ms (p50 %.1f, max %.1f, %d bookings), %d refusals", label, booking.P99, booking.P50, booking.Max, booking.Count, s.Refusals)

@@ -114,8 +114,10 @@ type pairOptions struct {
 	rttMs float64
 	// asleep leaves the second Mesh for the test to run.
 	asleep bool
-	// timeless leaves both meshes' sweeps to the test.
+	// timeless leaves both meshes' sweeps to the test, and lets no dial time out.
 	timeless bool
+	// grouped makes them replicas of one shard.
+	grouped bool
 }
 
 func newPair(t testing.TB, o pairOptions) (a, b *end, network *wan.Conditions) {
@@ -129,6 +131,10 @@ func newPair(t testing.TB, o pairOptions) (a, b *end, network *wan.Conditions) {
 		region.Nodes = append(region.Nodes, topology.Node{ID: topology.MakeID(0, i+1), PeerAddr: l.Addr().String()})
 		file.Nodes = append(file.Nodes, clusterfile.Node{Region: fmt.Sprint(i), Peer: l.Addr().String()})
 	}
+	if o.grouped {
+		region.Groups = make([]topology.Group, 1)
+		region.Groups[0][0].Holder.Node, region.Groups[0][1].Holder.Node = region.Nodes[0].ID, region.Nodes[1].ID
+	}
 	network = must(wan.OpenConditions(filepath.Join(t.TempDir(), "conditions"), 2))
 	var ends [2]*end
 	for i, l := range listeners {
@@ -140,6 +146,8 @@ func newPair(t testing.TB, o pairOptions) (a, b *end, network *wan.Conditions) {
 		e := &end{t: t, port: NewPort(l, cfg), peer: region.Nodes[1-i].ID}
 		e.mesh = NewMesh(e.port, e, region.Nodes[i].ID, cluster, 1<<30)
 		if o.timeless {
+			dial := e.port.cfg.Dial
+			e.port.cfg.Dial = func(_ context.Context, addr string) (net.Conn, error) { return dial(t.Context(), addr) }
 			e.port.mesh.Store(e.mesh)
 			t.Cleanup(func() { e.mesh.Run(t.Context()) }) // that has ended, so this only closes
 		} else if i == 0 || !o.asleep {
@@ -208,20 +216,23 @@ func exchangeOnce(t testing.TB, a, b *end) {
 
 func TestCrossedDialsSettleOnOneConnection(t *testing.T) {
 	bothWays(t, func(t *testing.T, o pairOptions) {
-		var ends []*end
+		o.timeless = true
 		for i := range 12 {
 			o.rttMs = float64(i % 3 * 20)
 			a, b, _ := newPair(t, o)
 			go a.open()
 			b.open()
 			exchangeOnce(t, a, b)
-			ends = append(ends, a, b)
-		}
-		time.Sleep(time.Second)
-		for _, e := range ends {
-			// Its own attempt, and then the other's if that wins.
-			if !e.linked() || !e.holds(func() bool { return e.ups <= 2 }) {
-				t.Errorf("linked: %v, after %d connections", e.linked(), e.ups)
+			for range time.Second / sweepEvery {
+				a.mesh.sweep()
+				b.mesh.sweep()
+				exchangeOnce(t, a, b)
+			}
+			for _, e := range []*end{a, b} {
+				// Its own attempt, and then the other's if that wins.
+				if !e.linked() || !e.holds(func() bool { return e.ups <= 2 }) {
+					t.Errorf("linked: %v, after %d connections", e.linked(), e.ups)
+				}
 			}
 		}
 	})
@@ -261,22 +272,38 @@ func TestSilentLinkIsDroppedAndRedialled(t *testing.T) {
 
 func TestPausedPeerKeepsItsConnection(t *testing.T) {
 	bothWays(t, func(t *testing.T, o pairOptions) {
+		o.timeless, o.grouped = true, true
 		a, b, _ := newPair(t, o)
 		a.open()
-		exchangeOnce(t, a, b)
-		b.open()
-		// With its lock held, b neither answers nor counts time.
-		b.Lock()
-		before := len(b.batches)
+		eventually(t, "both are linked", func() bool { return a.linked() && b.linked() })
+		asking := func() bool { return a.holds(func() bool { return a.mesh.peers[a.peer].askedUntil != 0 }) }
 		sent := 0
-		eventually(t, "a suspects b", func() bool {
-			a.send([]byte("during"))
-			sent++
-			return !a.linked()
-		})
-		time.Sleep(300 * time.Millisecond)
-		b.Unlock()
-		eventually(t, "the backlog has come", func() bool { return a.linked() && b.holds(func() bool { return len(b.batches) >= before+sent }) })
+		talkFor := func(span sweeps) {
+			for range span {
+				a.send([]byte("during"))
+				sent++
+				a.mesh.sweep()
+			}
+		}
+		func() {
+			// With its lock held, b neither answers nor counts time.
+			b.Lock()
+			defer b.Unlock()
+			if talkFor(suspectAfter - 1); !a.linked() {
+				t.Error("a suspects b too early")
+			}
+			if talkFor(1); a.linked() {
+				t.Error("a does not suspect b")
+			}
+			eventually(t, "a offers another connection", asking)
+			talkFor(sweeps(300 * time.Millisecond / sweepEvery))
+		}()
+		eventually(t, "b has answered the offer", func() bool { return !asking() })
+		eventually(t, "the backlog has come", func() bool { return b.holds(func() bool { return len(b.batches) == sent }) })
+		for range answerWithin {
+			b.mesh.sweep()
+		}
+		eventually(t, "a has heard b", a.linked)
 		if !a.holds(func() bool { return a.ups == 1 }) {
 			t.Errorf("the link has had %d connections", a.ups)
 		}
