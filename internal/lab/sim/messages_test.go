@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -157,6 +158,8 @@ func TestMessagesOfOneTimeNeverLoseInSilence(t *testing.T) {
 			// Every other handler has seen nothing.
 			if h.unjudged(op, []token.Token{{}, h.token}[i%2]); op.Err == nil {
 				h.token, kept = op.Token, fmt.Sprint(i)
+			} else if i == 0 || !errors.Is(op.Err, node.ErrStale) {
+				h.failf("write %d gave %v", i, op.Err)
 			}
 			h.reads(kept)
 		}
@@ -347,8 +350,25 @@ func TestAStampThatIsUsedAgainNeverLosesInSilence(t *testing.T) {
 			op.SetStep(m, 0)
 			if h.unjudged(op, token.Token{}); op.Err == nil {
 				h.token, kept = op.Token, fmt.Sprint(i)
+			} else if i == 0 || !errors.Is(op.Err, node.ErrStale) {
+				h.failf("write %d gave %v", i, op.Err)
 			}
 			h.reads(kept)
 		}
+	})
+}
+
+func TestAMessagesIDLastsAMinute(t *testing.T) {
+	handle(t, func(h *handler) {
+		m := h.stamped()
+		h.runFor(59 * second)
+		h.write(m, 0, "held", nil)
+		h.runFor(2 * second)
+		h.write(m, 1, "paid", node.ErrBadID)
+		h.write(m, 1, "", node.ErrBadID)
+		atomic := &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
+		atomic.SetStep(m, 1)
+		h.do(atomic, node.ErrBadID)
+		h.reads("held")
 	})
 }
