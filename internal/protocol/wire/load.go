@@ -40,7 +40,7 @@ func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
 	if r.Flags&mvcc.Filled == 0 {
 		return bytes.HasPrefix(value, o.Prefix) || o.Group && keyspace.GenerationOf(value) == nil
 	}
-	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || mvcc.CurrentAt(r) >= o.Since)
+	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || mvcc.ReadSince(r, o.Since))
 }
 
 // Leases reports whether the request is about a lease.

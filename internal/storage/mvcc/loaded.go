@@ -26,3 +26,13 @@ func CurrentAt(r *Record) stamp.Time {
 	h := historyOf(r)
 	return max(h.miss.Through, h.loaded)
 }
+
+// SetAgeUnknown records in a fill that its row may be much older than its miss. It gives the fill
+// its miss's own time, which takes few bytes. No other has that, since it would say nothing new.
+func SetAgeUnknown(fill *Record) { DateFill(fill, MissOf(fill).Through) }
+
+// ReadSince reports whether a fill's row surely left the database at or after a time.
+func ReadSince(fill *Record, t stamp.Time) bool {
+	h := historyOf(fill)
+	return h.loaded != h.miss.Through && CurrentAt(fill) >= t
+}
