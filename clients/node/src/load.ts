@@ -304,7 +304,7 @@ export class Filler {
   #fill(cache: Cache, slot: Slot): Promise<unknown> {
     const took = performance.now() - this.#began; // servers count a TTL from the miss
     const { ttlMs } = this.options;
-    const expiry = ttlMs === undefined ? [] : ["PX", Math.ceil(ttlMs + (took > RENEW_MS ? took : 0))];
+    const expiry = ttlMs === undefined ? [] : ["PX", Math.ceil(checkedTtl(ttlMs) + (took > RENEW_MS ? took : 0))];
     const filling = cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
     return filling.then(() => undefined, (error: unknown) => error);
   }
