@@ -19,6 +19,6 @@
 
 **The limit.** A copy of a write that two later ones have replaced still costs a miss. A fill must lose to a write that it did not see, so it can excuse only IDs that it knows exactly. IDs have 64 random bits, so knowing n of them takes about 64n bits, and n has no bound. Any record of bounded size thus forgets some, and must then choose the miss over an old row.
 
-**Cost.** By arithmetic, about 12 bytes for a key that was written twice within a minute. A thinned backlog keeps one more write of a key that was written three times or more.
+**Cost.** 11 to 13 bytes for a key that was written twice within a minute. A thinned backlog keeps one more write of a key that was written three times or more.
 
 **Tests.** `TestACopyOfADeletedSetErasesNoLaterFill`, `TestAResentWriteLeavesALaterFill`, and `TestACopyOfEitherOfTheLastTwoWritesLeavesAFillAlone`, which also shows the limit.

@@ -8,7 +8,7 @@ import (
 
 // SetDots gives a set or a delete that has no history the dots that it stands for.
 func SetDots(write *Record, dots stamp.Dots) {
-	write.History = (&history{writes: writes{own: dots}}).appendTo(nil, write)
+	write.History = (&history{past: past{writes: writes{own: dots}}}).appendTo(nil, write)
 }
 
 // StampOf returns the stamp of the last copy of a settled set or delete, or stamp.Never if that is not known.

@@ -45,12 +45,22 @@ func (rs revisions) with(g given) revisions {
 	return slices.Insert(rs, at, g)
 }
 
+func (p *past) mergeRevisions(o *past) {
+	if len(p.revisions)+len(o.revisions) > 0 {
+		p.unrevised = max(p.lastUnrevised(), o.lastUnrevised())
+	}
+	for _, g := range o.revisions {
+		p.revisions = p.revisions.with(g)
+	}
+	p.boundRevisions()
+}
+
 // boundRevisions has the highest revision count for a little longer, in place of the next. Whatever
 // gave that one must not pass for having given the highest, so it counts as having given none.
-func (h *history) boundRevisions() {
-	for rs := h.revisions; len(rs) > maxRevisions; rs = h.revisions {
+func (p *past) boundRevisions() {
+	for rs := p.revisions; len(rs) > maxRevisions; rs = p.revisions {
 		rs[1].revision = rs[0].revision
-		h.revisions, h.unrevised = rs[1:], max(h.unrevised, rs[1].at)
+		p.revisions, p.unrevised = rs[1:], max(p.unrevised, rs[1].at)
 	}
 }
 
@@ -94,11 +104,11 @@ func (rs revisions) outdo(others revisions) bool {
 
 // lastUnrevised returns when the key was last written or filled with no revision. Its row
 // may then have had any. Without revisions, every dot is of such a write or fill.
-func (h *history) lastUnrevised() stamp.Time {
-	if len(h.revisions) > 0 {
-		return h.unrevised
+func (p *past) lastUnrevised() stamp.Time {
+	if len(p.revisions) > 0 {
+		return p.unrevised
 	}
-	return h.lastDot()
+	return p.lastDot()
 }
 
 // SetRevision gives a new set or delete its revision, if it has one. That makes a hint of a set.

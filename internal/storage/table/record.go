@@ -15,9 +15,23 @@ type Record struct {
 	Expires stamp.Time // zero for never, which takes no room
 	Flags   uint8      // the caller's own, up to MaxFlags
 	Packed  bool       // says that Value is in the form of package pack
+	Type    Type
 	Value   []byte
 	History []byte // the caller's own, up to MaxHistoryBytes
 }
+
+// Type says what a record's value is. No command makes any but a String yet.
+type Type uint8
+
+// All but a String are decided: only their key's home may derive another record from them.
+const (
+	String Type = iota
+	DecidedString
+	Hash
+	Set
+	// Types is how many there are.
+	Types
+)
 
 // The limits of a Record's fields.
 const (
@@ -43,8 +57,9 @@ const (
 	isPacked     = 1 << 54
 	hasExpiry    = 1 << 55
 	historyShift = 56
-	// longHistory in place of a history's size says that two bytes before it have that.
+	// longHistory in place of a history's size says that longBytes before it have that, and the Type.
 	longHistory = 1<<8 - 1
+	longBytes   = 3
 )
 
 // Size returns the bytes that a key and its record take when stored.
@@ -56,10 +71,17 @@ func Size(key []byte, r *Record) int {
 	if r.Expires != 0 {
 		size += expiryBytes
 	}
-	if len(r.History) >= longHistory {
-		size += 2
+	if historyField(r) == longHistory {
+		size += longBytes
 	}
 	return size
+}
+
+func historyField(r *Record) uint64 {
+	if r.Type != String {
+		return longHistory
+	}
+	return uint64(min(len(r.History), longHistory))
 }
 
 // Append appends the stored form of a key and its record to dst.
@@ -106,7 +128,7 @@ func (b block) history(valueEnd int) (start, end int) {
 		start += expiryBytes
 	}
 	if size == longHistory {
-		start, size = start+2, int(binary.LittleEndian.Uint16(b[start:]))
+		start, size = start+longBytes, int(binary.LittleEndian.Uint16(b[start:]))
 	}
 	return start, start + size
 }
@@ -125,14 +147,18 @@ func (b block) read(r *Record) {
 	if first&hasExpiry != 0 {
 		r.Expires = stamp.Time(b.word(end))
 	}
-	if start, end := b.history(end); end > start {
+	start, end := b.history(end)
+	if end > start {
 		r.History = b[start:end:end]
+	}
+	if first>>historyShift == longHistory {
+		r.Type = Type(b[start-1])
 	}
 }
 
 func (b block) write(owner slab.OwnerID, key []byte, r *Record) {
 	first := uint64(owner) | uint64(len(key))<<keyShift | uint64(len(r.Value))<<valueShift |
-		uint64(r.Flags&MaxFlags)<<flagsShift | uint64(min(len(r.History), longHistory))<<historyShift
+		uint64(r.Flags&MaxFlags)<<flagsShift | historyField(r)<<historyShift
 	end := headerBytes + copy(b[headerBytes:], key)
 	end += copy(b[end:], r.Value)
 	if r.Packed {
@@ -143,9 +169,10 @@ func (b block) write(owner slab.OwnerID, key []byte, r *Record) {
 		binary.LittleEndian.PutUint64(b[end:], uint64(r.Expires))
 		end += expiryBytes
 	}
-	if len(r.History) >= longHistory {
+	if first>>historyShift == longHistory {
 		binary.LittleEndian.PutUint16(b[end:], uint16(len(r.History)))
-		end += 2
+		b[end+longBytes-1] = byte(r.Type)
+		end += longBytes
 	}
 	copy(b[end:], r.History)
 	binary.LittleEndian.PutUint64(b, first)

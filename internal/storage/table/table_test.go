@@ -43,7 +43,7 @@ func newPair(t *testing.T, a *slab.Arena) *pair {
 }
 
 func same(a, b Record) bool {
-	return a.Version == b.Version && a.Expires == b.Expires && a.Flags == b.Flags && bytes.Equal(a.Value, b.Value) && bytes.Equal(a.History, b.History)
+	return a.Version == b.Version && a.Expires == b.Expires && a.Flags == b.Flags && a.Type == b.Type && bytes.Equal(a.Value, b.Value) && bytes.Equal(a.History, b.History)
 }
 
 func (p *pair) get(key string) {
@@ -119,6 +119,7 @@ func randomRecord(rng *rand.Rand, maxValueBytes int) Record {
 	r := Record{
 		Version: stamp.Version{Time: stamp.Time(rng.IntN(8)-1) << 50, Rand: rng.Uint64N(2) * math.MaxUint64},
 		Flags:   uint8(rng.IntN(MaxFlags + 1)),
+		Type:    Type(rng.IntN(int(Types)) * rng.IntN(2)),
 		History: noise[rng.IntN(1024):][:[]int{0, 3, 3, 3, 254, 255, MaxHistoryBytes}[rng.IntN(7)]],
 		Value:   noise[rng.IntN(1024):][:rng.IntN(maxValueBytes+1)],
 	}

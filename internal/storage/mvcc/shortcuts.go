@@ -1,10 +1,13 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
+
+// Two ways to skip a join. Tests hold both to its results.
 
 // overwrite is join for nearly every write: a new set or delete with no revision, above
 // a record whose history has nothing but dots. It returns the history of the result,
@@ -43,4 +46,27 @@ func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 	}
 	j.buffer = w.data
 	return w.data, true
+}
+
+// Replaced reports whether others can do without e, since a settled version beats
+// it. Of the writes that lost, they need the highest, each log's last, the highest
+// revisions, the last with none and the latest rows, to judge fills by.
+func (s *Store) Replaced(e *Entry) bool {
+	record, ok := s.settled.Get(e.Hash, e.Key)
+	if !ok || !Supersedes(&record, &e.Record) || e.Version == record.Version && !e.isRetiming() {
+		return false
+	}
+	all, own := historyOf(&record), e.history()
+	if !all.revisions.outdo(own.revisions) || !all.rows.outdo(own.rows) || all.unrevised != 0 && all.unrevised == own.lastUnrevised() {
+		return false
+	}
+	if kind := e.lane().kind; kind == fillLane || kind == retimingLane && !e.hasMarks() && e.Version != (stamp.Version{}) {
+		return true
+	}
+	if _, commit := MarkOfCommit(e.Key); commit {
+		return true // no fill is judged by it
+	}
+	mark, marked := FirstMark(&e.Record)
+	beatenMark := marked && e.Coordinator != 0 && !record.Version.Less(mark.Version) && bytes.Equal(e.History, mark.Record().History)
+	return (e.hasOwnDot() && e.Version != all.prior || beatenMark) && all.beaten.At(e.log()) > e.From
 }

@@ -1,0 +1,19 @@
+// Package mvcc holds one shard's data at one replica: a settled record for
+// each key, and the recent entries that some reader's view may not include yet.
+//
+// An entry settles once the horizon covers its Safe and Deps. It then keeps no
+// vector, so whoever reads a settled version, or a miss, takes on the horizon,
+// unless the token covers the key's SettledPast.
+//
+// The files, by subject:
+//
+//   - A record, its kinds and their one order: record, entry.
+//   - Its history, and the merge: history, historyformat, join, shortcuts; released for old data.
+//   - The parts of a history: writes, dots, revision, rows, marks.
+//   - A read: store, lookup, changes. Archived looks on disk.
+//   - Unsettled entries: chain, chains, queue, newcomers, walk, stuck. Put and early settle them.
+//   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps. Changes of TTL: retime.
+//   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
+//   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.
+//   - Speed and limits: warm, tunables.
+package mvcc
