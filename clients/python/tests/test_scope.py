@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, contextmanager
 from contextvars import copy_context
 from itertools import product
 from typing import Any
@@ -70,6 +70,65 @@ def test_generator_may_not_enter_a_session(how: str) -> None:
         with refused():
             next(steps())
         assert Session.current() is own
+
+
+@pytest.mark.parametrize("manager", [Session, lambda: wrapped(Session())])
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_function_may_not_leave_a_session_open_for_a_generator(manager: Any, by_hand: bool) -> None:
+    def begin(stack: ExitStack) -> None:
+        if by_hand:
+            stack.push(manager()).__enter__()
+        else:
+            stack.enter_context(manager())
+
+    def steps() -> Iterator[None]:
+        with ExitStack() as stack:
+            begin(stack)
+            yield
+
+    with Session() as own:
+        with refused():
+            next(steps())
+        assert Session.current() is own
+        with ExitStack() as stack:  # with no generator, it may
+            begin(stack)
+            assert Session.current() is not own
+
+
+def test_coroutine_may_not_leave_a_session_open_for_a_generator() -> None:
+    @asynccontextmanager
+    async def entered(session: Session) -> AsyncIterator[None]:
+        await asyncio.sleep(0)
+        with session:
+            yield
+
+    async def begin(stack: AsyncExitStack) -> None:
+        async with entered(inner := Session()):
+            contained.append(Session.current() is inner)
+        with wrapped(inner := Session()):
+            contained.append(Session.current() is inner)
+        await stack.enter_async_context(entered(Session()))
+
+    async def steps() -> AsyncIterator[None]:
+        async with AsyncExitStack() as stack:
+            await begin(stack)
+            yield
+
+    async def pull() -> None:
+        await anext(steps())
+
+    contained: list[bool] = []
+    with refused():
+        asyncio.run(pull())
+    assert contained == [True, True]
+
+
+def test_event_loop_in_a_generator_may_use_an_exit_stack() -> None:
+    async def job() -> bool:
+        with ExitStack() as stack:
+            return stack.enter_context(Session()) is Session.current()
+
+    assert all(asyncio.run(job()) for _ in range(2))
 
 
 @pytest.mark.parametrize("as_task", [False, True])
@@ -235,3 +294,23 @@ def test_task_has_the_session_that_started_it_while_that_is_open() -> None:
                 assert await task is starter
 
     asyncio.run(run())
+
+
+def test_worker_has_its_starters_past_and_that_of_each_session_that_it_is_handed(fake: Fake) -> None:
+    """No client can tell this worker from a branch of its starter's own work. See journal/python-never-guesses.md."""
+
+    async def work(jobs: asyncio.Queue[Session]) -> list[list[bytes | None]]:
+        job, cache, keys = await jobs.get(), fake.async_client, ["starter's", "job's"]
+        with job:
+            entered = await cache.mget(keys)
+        return [await cache.mget(keys), entered, await cache.using(job).mget(keys)]
+
+    async def run() -> list[list[bytes | None]]:
+        jobs = asyncio.Queue[Session]()
+        with having_written(fake, "starter's"):
+            worker = asyncio.create_task(work(jobs))
+            with having_written(fake, "job's") as job:
+                jobs.put_nowait(job)
+                return await worker
+
+    assert asyncio.run(run()) == [[b"starter's", None], [None, b"job's"], [None, b"job's"]]

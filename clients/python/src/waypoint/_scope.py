@@ -5,10 +5,12 @@ session that it entered would leak to its caller at a `yield`, and be gone if an
 enter one, unless handing the session to its caller is its purpose, as in a context manager or a fixture.
 """
 
+import dis
 import inspect
 from contextvars import ContextVar
 from dataclasses import dataclass
-from types import FrameType
+from functools import lru_cache
+from types import CodeType, FrameType
 from typing import TYPE_CHECKING
 
 from .errors import WaypointError
@@ -17,9 +19,13 @@ if TYPE_CHECKING:
     from .session import Session
 
 _GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
-_WRAPPERS = frozenset({"__enter__", "__aenter__", "enter_context", "enter_async_context"})
+_BEGINNINGS = frozenset({"__enter__", "__aenter__"})
 _ENDINGS = frozenset({"__exit__", "__aexit__"})
 _FIXTURE_RUNNERS = frozenset({"_pytest.fixtures", "pytest_asyncio.plugin"})
+_EVENT_LOOPS = frozenset({"asyncio.events", "asyncio.runners"})
+# A `with` statement begins with one of the first instructions, and then calls or awaits its manager by the others.
+_OPENING = frozenset({"BEFORE_WITH", "BEFORE_ASYNC_WITH", "LOAD_SPECIAL"})
+_CALLING = frozenset({"CALL", "GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE"})
 
 
 @dataclass(eq=False, slots=True)
@@ -50,31 +56,49 @@ def absence() -> WaypointError:
     return WaypointError("NOSESSION", "there is no session here; call this inside `with session:` or middleware")
 
 
-def check_statement(frame: FrameType) -> None:
-    """Refuses the frame that is entering a session, if that could not stay current to the end of its `with`."""
-    while caller := frame.f_back:
+def check_statement(frame: FrameType | None) -> None:
+    """Refuses the frame that is entering a session, if a generator could yield before the session is left.
+
+    A plain function's `with` statement leaves it before the function returns. An ExitStack may belong to any caller.
+    """
+    by_statement = True
+    while frame and _module_of(frame) not in _EVENT_LOOPS:  # a task has a context of its own
+        caller = frame.f_back
         if not frame.f_code.co_flags & _GENERATOR:
-            if frame.f_code.co_name not in _WRAPPERS:
+            if frame.f_code.co_name in _BEGINNINGS:
+                _check_thread(caller)
+            elif by_statement and _begins_a_with(frame.f_code, frame.f_lasti):
                 return
-            if caller.f_code.co_qualname == "WorkerThread.run" and _module_of(caller).startswith("anyio."):
-                raise WaypointError(
-                    "UNSUPPORTED",
-                    "FastAPI runs each half of a `def` dependency in a context of its own, which `with session:` "
-                    "cannot span; make it `async def`, or call `cache.using(session)`",
-                )
-        elif _module_of(caller) in _FIXTURE_RUNNERS:
+            else:
+                by_statement = False
+        elif caller and _module_of(caller) in _FIXTURE_RUNNERS:
             return
-        elif caller.f_code.co_name in _ENDINGS and _module_of(caller) == "contextlib":
-            return  # it has no yield left
-        elif caller.f_code.co_name not in _WRAPPERS:
-            break
+        elif caller and caller.f_code.co_name in _ENDINGS and _module_of(caller) == "contextlib":
+            if by_statement:
+                return  # it has no yield left
+        elif not caller or caller.f_code.co_name not in _BEGINNINGS:
+            raise WaypointError(
+                "UNSUPPORTED",
+                f"the generator {frame.f_code.co_qualname} cannot keep a session over a yield; "
+                "call `cache.using(session)`, or enter the session by a `with` statement in a plain function",
+            )
         frame = caller
-    if frame.f_code.co_flags & _GENERATOR:
+
+
+def _check_thread(caller: FrameType | None) -> None:
+    if caller and caller.f_code.co_qualname == "WorkerThread.run" and _module_of(caller).startswith("anyio."):
         raise WaypointError(
             "UNSUPPORTED",
-            f"the generator {frame.f_code.co_qualname} cannot keep `with session:` over a yield; "
-            "call `cache.using(session)` there, or move the `with` into a plain function",
+            "FastAPI runs each half of a `def` dependency in a context of its own, which `with session:` "
+            "cannot span; make it `async def`, or call `cache.using(session)`",
         )
+
+
+@lru_cache(maxsize=1024)
+def _begins_a_with(code: CodeType, offset: int) -> bool:
+    """Whether the instruction at that offset is a `with` statement's own call of its manager."""
+    names = [each.opname for each in dis.get_instructions(code) if each.offset <= offset]
+    return next(name for name in reversed(names) if name not in _CALLING) in _OPENING
 
 
 def _module_of(frame: FrameType) -> str:
