@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -124,8 +125,11 @@ func (st *Stream) MergeReply(sent string, values []string) (err error) {
 // Follow takes the values of the peer's Header, which have been merged. It reports whether they
 // have marks, without which Received does nothing.
 func (st *Stream) Follow(values []string) bool {
-	_, marks := token.CutMarks(joinValues(values))
-	marks = ofRegions(marks)
+	header := joinValues(values)
+	_, marks := token.CutMarks(header)
+	if !strings.HasSuffix(header, CopyMark) { // a proxy that sends a bare copy pins nothing
+		marks = ofRegions(marks)
+	}
 	st.fromPeer(func() { st.renew = marks })
 	return len(marks) > 0
 }

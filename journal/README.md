@@ -327,7 +327,7 @@ Each entry records one decision, with the problem, the options with their number
 | [calls-after-the-header](calls-after-the-header.md) | responses whose token lacked their later calls | replaced by [streams-by-marks](streams-by-marks.md) |
 | [a-save-inside-end](a-save-inside-end.md) | a login's cookie that lacked its session's save | replaced in part by [handles-in-nodejs](handles-in-nodejs.md) |
 | [a-trailer-that-was-dropped](a-trailer-that-was-dropped.md) | promising a trailer, so that a caller can miss it | replaced by [streams-by-marks](streams-by-marks.md) |
-| [a-python-server-mended-a-stream](a-python-server-mended-a-stream.md) | broken streams that looked whole | replaced by [python-never-guesses](python-never-guesses.md) |
+| [a-python-server-mended-a-stream](a-python-server-mended-a-stream.md) | broken streams that looked whole | current |
 | [a-stamp-by-another-clock](a-stamp-by-another-clock.md) | a message that beat its sender's next write | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
 | [django-unpickled-what-a-writer-stored](django-unpickled-what-a-writer-stored.md) | signing Django's values | fixed |
 | [a-recovery-mended-a-broken-response](a-recovery-mended-a-broken-response.md) | a `recover()` that let an old token through | fixed |

@@ -13,11 +13,18 @@ An unknown kind of message was the first idea for the second. It breaks one laye
 
 The same test found that Granian reads a WSGI header as soon as the application returns, so that every response became a bare 200. The middleware now takes the first chunk before it returns.
 
-## What is left
+## Where no reset is possible
 
-A Unix socket cannot be reset. So a copy of it is kept open, and the caller fails at its own timeout. Those whose callers have gone are closed when the next is kept, and so is the oldest of 256, whose body then looks whole.
+A Unix socket cannot be reset. So all three clients keep it open until the caller hangs up, and that fails at its own timeout.
 
-Other servers do not show their sockets. Refusing the late read there would cut the body short, and that would look whole too, which is worse than an old token. Holding the whole body would hang an endless stream. So a proxy must speak HTTP/1.1 to such a server. Daphne and Granian's ASGI never end a response whose application has raised, so the caller fails only at its own timeout.
+When [marks](streams-by-marks.md) replaced trailers, the resets were deleted, since no byte follows a call that could not be pinned. That was wrong: the body's end is news too. They came back without the search of running tasks for a hidden socket. For a server that hides it:
+
+| option | outcome |
+| --- | --- |
+| Hold the whole body. | It would hang an endless stream. |
+| Name every region in the header. | Not built. Each reader would pay the furthest round trip, and fail in any partition. |
+| In ASGI, wait for `http.disconnect` before raising. | It worked under uvicorn. gunicorn sends that message as soon as the request has been read, and the body looked whole. |
+| Refuse the stream before it begins, and name the setting that cures it. | Chosen. It shows in the first test of a deployment, and not in an outage. |
 
 ## Tests and cost
 

@@ -28,3 +28,11 @@ Two parts differ from the Go client.
 `_storeHeader` is still patched. That guesses nothing, since a request names its session in a header. Without it, every request through a proxy on `node:http` would sync with all regions, and fail while any is cut off.
 
 A mark's cookie is never replaced as a token's is. Its name does not change with the writes that it stands for, so a slow response that had resolved it would remove what a later one had just set. It expires instead.
+
+## Requests that no handle makes
+
+A proxy's request and a WebSocket's already named their session in a header, but only the header was kept current. They now get an `Outlet` too, if more can follow that header. Plain `fetch` hands undici every body as an iterator, so there even a string costs its receiver one sync. An outlet ignores what its own peer has said, or a proxy with no client would abort every upload that was answered early.
+
+A client that is not followed sends the header's bare copy, which names every region. Receivers took that mark once, and so missed what the proxy wrote later. All three now take it again after each read.
+
+With `Connection: close`, Node.js 20's undici takes the socket's end for the body's, even in mid-chunk. Syncing with every region after each such response was rejected, since gunicorn's default worker closes every connection. The two cases differ in one way: a whole body ends while its socket is still readable. Only the other takes the mark of every region.

@@ -2,6 +2,7 @@ package wphttp
 
 import (
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -37,6 +38,8 @@ func reset(controller *http.ResponseController) {
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0)
+	} else { // only TCP has resets, so wait until the caller gives up
+		_, _ = io.Copy(io.Discard, conn)
 	}
 	_ = conn.Close()
 }

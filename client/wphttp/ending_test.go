@@ -1,10 +1,16 @@
 package wphttp_test
 
 import (
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
@@ -37,6 +43,34 @@ func TestRecoveryDoesNotMendAResponseThatIsBrokenOff(t *testing.T) {
 				t.Errorf("http2=%v %s: got %q whole", http2, path, body)
 			}
 		}
+		server.Close()
+	}
+}
+
+func TestBrokenHTTP10HasNoEnd(t *testing.T) {
+	for network, addr := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), network, addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: time.Hour, Handler: wphttp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_ = http.NewResponseController(w).Flush()
+			sessiontest.Write(r.Context(), t, 1)
+		}), "/")}}
+		server.Start()
+		conn, err := new(net.Dialer).DialContext(t.Context(), network, listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
+		if _, err = conn.Read(make([]byte, 1)); err == nil {
+			_ = conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond)) // a stall can only hide an end
+			_, err = io.ReadAll(conn)
+		}
+		if !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: the body ended with %v", network, err)
+		}
+		_ = conn.Close()
 		server.Close()
 	}
 }

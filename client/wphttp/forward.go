@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/internal/sender"
@@ -19,6 +20,11 @@ func tokensSent(r *http.Request) []string {
 		return nil
 	}
 	return r.Header[headerKey]
+}
+
+// isOuterCopy reports whether the request's header is the one that an outer Handler gave it.
+func isOuterCopy(r *http.Request, tokens []string) bool {
+	return client.InRequest(r.Context()) && len(tokens) == 1 && strings.HasSuffix(tokens[0], client.CopyMark)
 }
 
 // forHandler returns the request for a handler to see. It has a token even at an entry

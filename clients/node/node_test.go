@@ -53,7 +53,7 @@ func TestNodePackage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec")
+	tests := exec.Command("node", "--experimental-websocket", "--test", "--test-timeout=60000", "--test-reporter=spec")
 	for _, source := range sources {
 		tests.Args = append(tests.Args, "dist/"+strings.TrimSuffix(source, ".ts")+".js")
 	}

@@ -18,7 +18,10 @@ export function fail(stream: Writable, error: Error): void {
   process.emitWarning(error);
   const { socket, req } = stream as Partial<ServerResponse>;
   // In HTTP/1.0, a connection that is closed ends the body. In HTTP/2, so does a stream that is closed without an error.
-  if (req?.httpVersion === "1.0" && socket?.remotePort && !("encrypted" in socket)) socket.resetAndDestroy();
+  if (req?.httpVersion === "1.0" && socket) {
+    if (socket.remotePort && !("encrypted" in socket)) socket.resetAndDestroy();
+    else (stream as ServerResponse).detachSocket(socket); // it cannot be reset, so it stays open until its caller gives up
+  }
   stream.destroy(req && !(stream instanceof ServerResponse) ? error : undefined);
 }
 

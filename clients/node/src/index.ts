@@ -5,6 +5,7 @@ export { FakeClient } from "./fake.js";
 export type { Group, Loaded, Revision, Source } from "./load.js";
 export { MESSAGE_HEADER, MessageId, messageHeaders } from "./message.js";
 export { middleware, type MiddlewareOptions, sessionOf } from "./middleware.js";
+export { requestHeaders } from "./outgoing.js";
 export { HEADER, type MessageHeaders, Session } from "./session.js";
 export { type Call, spans, type Tracer } from "./trace.js";
 export type { Warmed, WarmLoader, WarmOptions } from "./warm.js";

@@ -4,9 +4,12 @@
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { ClientRequest, type IncomingMessage } from "node:http";
+import type { Duplex } from "node:stream";
 import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
+import { around, Gate } from "./gate.js";
+import { Outlet } from "./outlet.js";
 import { copiesOf, HEADER, type Session } from "./session.js";
-import { isWhole, joined, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
+import { COPY_MARK, EVERYWHERE, isRegionMark, isWhole, joined, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
 
 /**
  * It means something only to the process that made it. Middleware sends it back, which shows that the response was made
@@ -40,30 +43,46 @@ interface Sent {
   session: Session;
   /** Those of the session's tokens that the request had. */
   tokens: string[];
+  /** It is set if the request goes on after its header. */
+  outlet?: Outlet;
+  /** undici's, in HTTP/1. */
+  socket?: Duplex;
   /** Whether the response has ended or failed. */
   over?: boolean;
 }
 
 /** A proxy has no client to merge tokens, so without replacing them it would give a browser one more with each response. */
-function receive({ session, tokens }: Sent, fields: Fields, isOpen: () => boolean): void {
+function receive({ session, tokens, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
   const replaces = session.inCookies && valuesIn(fields, SENDER_HEADER).includes(nameOf(session));
   const covered = replaces ? tokens.filter((token) => first.get(session)!.includes(token)) : [];
   if (!isWhole(reply)) return; // whoever gets the response reports that
   session.advance(covered, reply);
   session.follow(reply, isOpen);
+  outlet?.hear(reply);
+}
+
+/** After a switch of protocols, as to a WebSocket, the socket is a stream in both directions. */
+function receiveSwitch(from: Sent, fields: Fields, socket: Duplex): void {
+  receive(from, fields, () => !socket.destroyed);
+  new Gate(socket).outlet = from.outlet;
 }
 
 const sent = new WeakMap<object, Sent>();
 
-/** Returns the fields with the current token, if they name a session. */
-function refreshed(request: object, fields: Field[]): Field[] | undefined {
+/**
+ * Returns the fields with the current token, if they name a session.
+ *
+ * @param goesOn Whether more may be sent after the header has left. A handle's `fetch` sees to that itself, and sends no copy.
+ */
+function refreshed(request: object, fields: Field[], goesOn: boolean): Field[] | undefined {
   const session = named.get(String(copiesOf(SENDER_HEADER, fields)))?.deref();
   if (!session) return undefined;
-  const given = copiesOf(HEADER, fields).map(withoutCopyMarks);
-  sent.set(request, { session, tokens: given.length > 0 ? session.tokens() : [] });
+  const given = copiesOf(HEADER, fields);
+  const outlet = goesOn && given.some((value) => value !== withoutCopyMarks(value)) ? new Outlet(session) : undefined;
+  sent.set(request, { session, tokens: given.length > 0 ? session.tokens() : [], outlet });
   if (given.length === 0) return undefined; // a proxy may keep the token from a third party
-  const parts = new Set([session.export(), ...given].flatMap((value) => value.split(SEPARATOR)));
+  const parts = new Set([session.export(), ...given.map(withoutCopyMarks), ...(outlet?.marks ?? [])].flatMap((value) => value.split(SEPARATOR)));
   parts.delete(NEW);
   return [...fields.filter(([name]) => name.toLowerCase() !== HEADER), [HEADER, joined([...parts])]];
 }
@@ -71,42 +90,88 @@ function refreshed(request: object, fields: Field[]): Field[] | undefined {
 interface UndiciRequest {
   /** A flat list, or in undici 5 their text. */
   headers: string | unknown[];
+  body: unknown;
+  upgrade: string | null;
+}
+
+const isStream = (body: unknown): body is AsyncIterable<unknown> => Symbol.asyncIterator in Object(body);
+
+/** Passes each piece of a body on, and its end, once the request's header stands for all that the session has done. */
+async function* covered<T>(body: AsyncIterable<T>, outlet: Outlet): AsyncGenerator<T> {
+  for await (const piece of body) {
+    await outlet.cover();
+    yield piece;
+  }
+  await outlet.cover();
 }
 
 subscribe("undici:request:create", (message) => {
   const { request } = message as { request: UndiciRequest };
-  const { headers } = request;
+  const { headers, body, upgrade } = request;
   const isText = typeof headers === "string";
-  const fields = refreshed(request, isText ? [...headers.matchAll(/^(.+?): (.*)$/gm)].map(([, name, value]) => [name!, value]) : pairsOf(headers));
-  if (fields) request.headers = isText ? fields.map(([name, value]) => `${name}: ${value}\r\n`).join("") : fields.flat();
+  const given = isText ? [...headers.matchAll(/^(.+?): (.*)$/gm)].map(([, name, value]): Field => [name!, value]) : pairsOf(headers);
+  const fields = refreshed(request, given, isStream(body) || Boolean(upgrade));
+  if (!fields) return;
+  request.headers = isText ? fields.map(([name, value]) => `${name}: ${value}\r\n`).join("") : fields.flat();
+  const from = sent.get(request)!;
+  if (from.outlet && isStream(body)) request.body = covered(body, from.outlet);
+  // undici does not publish such a response.
+  if (upgrade) around(request, "onUpgrade", (pass, [, fields, socket]) => (receiveSwitch(from, fields as Fields, socket as Duplex), pass()));
 });
 
-subscribe("undici:request:headers", (message) => {
-  const { request, response } = message as { request: UndiciRequest; response: { headers: Fields } };
-  const from = sent.get(request);
-  if (from) receive(from, response.headers, () => !from.over);
-});
-
-// undici publishes "trailers" at the end of every response.
-for (const ending of ["undici:request:trailers", "undici:request:error"]) {
-  subscribe(ending, (message) => {
+/** Has `listener` hear an event of undici's for the requests that name a session. */
+function onUndici<T>(event: string, listener: (from: Sent, message: T) => void): void {
+  subscribe(`undici:${event}`, (message) => {
     const from = sent.get((message as { request: UndiciRequest }).request);
-    if (from) from.over = true;
+    if (from) listener(from, message as T);
   });
 }
 
+onUndici<{ socket: Duplex }>("client:sendHeaders", (from, { socket }) => (from.socket = socket));
+onUndici<{ response: { headers: Fields } }>("request:headers", (from, { response }) => {
+  receive(from, response.headers, () => !from.over);
+  if (!valuesIn(response.headers).some((value) => value.split(SEPARATOR).some(isRegionMark))) from.socket = undefined; // it is no stream
+});
+onUndici("request:error", (from) => (from.over = true));
+// This comes at the end of every response. With "Connection: close", undici takes the connection's end for that, even in the
+// middle of a chunked body. So the sender may have broken the stream off, after calls that it could not pin.
+onUndici("request:trailers", (from) => {
+  from.over = true;
+  if (from.socket?.readable === false) from.session.merge(EVERYWHERE);
+});
+
+/** Whether a body may follow the header later. One that is given whole to `end` leaves with it. */
+function streamsBody(request: ClientRequest, fields: Field[]): boolean {
+  const isFramed = request.useChunkedEncodingByDefault || Number(copiesOf("content-length", fields)) > 0 || copiesOf("transfer-encoding", fields).length > 0;
+  return isFramed && !ending.has(request);
+}
+
+const ending = new WeakSet<ClientRequest>();
 let watching = false;
 
-/** Middleware calls this before its first request. node:http publishes a request only once that has left. */
+/** Comes before the first request that is to be followed. node:http publishes a request only once that has left. */
 export function watchRequests(): void {
   if (watching) return;
   watching = true;
-  type Store = (this: ClientRequest, line: string, headers: unknown) => void;
-  const requests = ClientRequest.prototype as unknown as { _storeHeader: Store };
-  const store = requests._storeHeader;
+  type Method = (this: ClientRequest, ...args: unknown[]) => unknown;
+  const requests = ClientRequest.prototype as unknown as { _storeHeader: Method; end: Method };
+  const { _storeHeader: store, end } = requests;
+  requests.end = function (...args) {
+    ending.add(this);
+    return end.apply(this, args);
+  };
   requests._storeHeader = function (line, headers) {
     const fields = Array.isArray(headers) ? pairsOf(headers) : this.getRawHeaderNames().map((name): Field => [name, this.getHeader(name)]);
-    store.call(this, line, refreshed(this, fields) ?? headers);
+    const [streams, switches] = [streamsBody(this, fields), copiesOf("upgrade", fields).length > 0];
+    store.call(this, line, refreshed(this, fields, streams || switches) ?? headers);
+    const from = sent.get(this);
+    if (streams && from?.outlet) new Gate(this).outlet = from.outlet;
+    if (!switches || !from) return;
+    // Node does not publish such a response, and a listener would keep it from closing the socket.
+    around(this, "emit", (emit, [event, response, socket]) => {
+      if (event === "upgrade") receiveSwitch(from, (response as IncomingMessage).rawHeaders, socket as Duplex);
+      return emit();
+    });
   };
 }
 
@@ -115,3 +180,12 @@ subscribe("http.client.response.finish", (message) => {
   const from = sent.get(request);
   if (from) receive(from, response.rawHeaders, () => !response.complete && !response.destroyed);
 });
+
+/**
+ * The headers that make a request part of a session, for a client that is built on node:http or undici, such as a WebSocket's.
+ * Each side then sees all that the other did before it sent a message.
+ */
+export function requestHeaders(session: Session): Record<string, string> {
+  watchRequests();
+  return { [HEADER]: session.export() + COPY_MARK, [SENDER_HEADER]: nameOf(session) };
+}

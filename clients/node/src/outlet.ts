@@ -4,7 +4,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { failIn } from "./merge.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { clusterOf, forServer, isRegionMark, joined } from "./token.js";
+import { clusterOf, forServer, isMark, isRegionMark, joined, SEPARATOR } from "./token.js";
 
 /** How many clusters a session may use. */
 export const MAX_CLUSTERS = 4;
@@ -37,14 +37,21 @@ export class Outlet {
   /** Those that the receiver renews. */
   readonly #named: readonly string[];
   readonly #header: string;
-  #pinned: { text: string; marks: ReadonlyMap<string, number> };
+  #pinned: { tokens: readonly string[]; marks: ReadonlyMap<string, number> };
+  /** The parts of the receiver's own header. It need not be told what it has told us. */
+  #heard: readonly string[] = [];
 
   constructor(private readonly session: Session) {
     this.#homes = homesOf(session);
-    this.#pinned = { text: joined(session.tokens()), marks: session.marks() };
+    this.#pinned = { tokens: session.tokens(), marks: session.marks() };
     this.marks = [...new Set([...this.#pinned.marks.keys(), ...this.#homes.map(({ region }) => region.mark!)])];
     this.#named = this.marks.filter(isRegionMark);
     this.#header = joined(session.tokens(), this.#named);
+  }
+
+  /** Takes the header of the response, which may come while the request goes on. */
+  hear(header: string): void {
+    this.#heard = header.split(SEPARATOR).filter((part) => !isMark(part) || isRegionMark(part));
   }
 
   /**
@@ -53,14 +60,15 @@ export class Outlet {
    */
   cover(): Promise<void> | undefined {
     const [tokens, marks] = [this.session.tokens(), this.session.marks()];
-    const isCovered = ([mark, arrival]: [string, number]) => this.#named.includes(mark) || this.#pinned.marks.get(mark) === arrival;
-    return joined(tokens) === this.#pinned.text && [...marks].every(isCovered) ? undefined : this.#pin(tokens, marks);
+    const isCovered = ([mark, arrival]: [string, number]) => this.#named.includes(mark) || this.#heard.includes(mark) || this.#pinned.marks.get(mark) === arrival;
+    const isKnown = (token: string) => this.#pinned.tokens.includes(token) || this.#heard.includes(token);
+    return tokens.every(isKnown) && [...marks].every(isCovered) ? undefined : this.#pin(tokens, marks);
   }
 
   async #pin(tokens: string[], marks: ReadonlyMap<string, number>): Promise<void> {
     if (this.#homes.length === 0) throw lateCall("open a Waypoint client in this process");
     const pins = this.#homes.map(({ region, severalClusters }) => region.run("WP.PIN", [forServer([joined(tokens, marks.keys())], severalClusters), this.#header]));
     await Promise.all(pins).catch((error: unknown) => failIn(this.session)(hasCode(error, "ERR") ? lateCall(error.message) : error));
-    this.#pinned = { text: joined(tokens), marks };
+    this.#pinned = { tokens, marks };
   }
 }

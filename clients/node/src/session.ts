@@ -2,7 +2,7 @@ import { WaypointError } from "./errors.js";
 import type { Field } from "./fields.js";
 import type { Home } from "./outlet.js";
 import { currentSession, runIn } from "./scope.js";
-import { BROKEN, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR } from "./token.js";
+import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR } from "./token.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
 export const HEADER = "waypoint-token";
@@ -116,10 +116,10 @@ export class Session {
 
   /**
    * Takes note of a stream that is being received with this header. Its sender may use the cache before any of its bytes,
-   * so the header's marks keep arriving until it has ended. @internal
+   * so the header's marks keep arriving until it has ended. A proxy that sent a bare copy of a header pins nothing. @internal
    */
   follow(header: string, isOpen: () => boolean): void {
-    const marks = header.split(SEPARATOR).filter(isRegionMark);
+    const marks = header.endsWith(COPY_MARK) ? [EVERYWHERE] : header.split(SEPARATOR).filter(isRegionMark);
     if (marks.length > 0) this.#streams.push({ marks, isOpen });
   }
 

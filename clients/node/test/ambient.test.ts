@@ -44,3 +44,13 @@ test("a handle ignores the ambient session", () =>
     await handle.getOrLoadRows(["a", "b", "c"], async (_, keys) => new Map(keys.map((key) => [key, { value: key, revision: 1 }])));
     assert.deepEqual([String(await handle.mget(["a", "b", "c"])), Session.current().export()], ["a,b,c", "new"]);
   }));
+
+test("a queue's job has the ambient session of whoever runs it, unless it is bound or has a handle", async () => {
+  const jobs = await new Session().run(async () => {
+    await client.set("seat", "12A");
+    const [read, handle] = [() => client.get("seat"), client.using(Session.current())];
+    const queued = [read, AsyncResource.bind(read), () => handle.get("seat")];
+    return new Session().run(() => Promise.all(queued.map((job) => job())));
+  });
+  assert.deepEqual(jobs.map(String), ["null", "12A", "12A"]);
+});

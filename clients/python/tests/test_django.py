@@ -146,13 +146,18 @@ def test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it(
         assert SessionStore(far.session_key).load() == {}
 
 
-def test_session_of_an_earlier_release_lives_until_its_logout(cache: Any) -> None:
+@pytest.mark.parametrize("cache", ["cluster"], indirect=True)
+@pytest.mark.parametrize("end", ["logout", "eviction"])
+def test_session_of_an_earlier_release_lives_on_and_never_goes_back(cache: Any, end: str) -> None:
     store = SessionStore(key := "e" * 32)
     cache.client.set(cache.make_key(f"session:{{{key}}}"), store.encode({"user": "ada"}), 600)
     store["cart"] = 1
     store.save()
     assert SessionStore(key).load() == {"user": "ada", "cart": 1}
-    store.flush()
+    if end == "logout":
+        store.flush()
+    else:
+        store._remove(store._keys(key)[1])
     assert SessionStore(key).load() == {}
 
 

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -148,15 +149,20 @@ SERVERS = {
 
 @pytest.mark.parametrize("server", SERVERS)
 @pytest.mark.parametrize("family", ["tcp", "unix"])
-def test_no_bytes_follow_what_a_caller_cannot_be_told_of(server: str, family: str, tmp_path: Path) -> None:
-    """In HTTP/1.0 a broken body looks whole, so this alone keeps the caller from acting on what it has not seen."""
-
-    def get(path: str) -> bytes:
+def test_stream_that_is_broken_off_has_no_orderly_end_in_http_1_0(server: str, family: str, tmp_path: Path) -> None:
+    def get(path: str) -> tuple[bytes, bool]:
+        """The response, and whether it ended."""
         with socket.socket(listener.family) as connection:
             connection.settimeout(120)
             connection.connect(listener.getsockname())
             connection.sendall(f"GET {path} HTTP/1.0\r\n{HEADER}: new\r\n\r\n".encode())
-            return b"".join(iter(partial(connection.recv, 4096), b""))
+            response = b""
+            with suppress(ConnectionResetError, TimeoutError):
+                while piece := connection.recv(4096):
+                    response += piece
+                    connection.settimeout(120 if path == "/new" else 0.5)  # a stall can only hide an end
+                return response, True
+            return response, False
 
     with socket.socket(socket.AF_INET if family == "tcp" else socket.AF_UNIX) as listener:
         listener.bind(("127.0.0.1", 0) if family == "tcp" else f"\0{tmp_path}"[:100])
@@ -164,7 +170,17 @@ def test_no_bytes_follow_what_a_caller_cannot_be_told_of(server: str, family: st
         command = [sys.executable, "-B", "-m", *SERVERS[server].format(listener.fileno()).split()]
         with subprocess.Popen(command, cwd=Path(__file__).parent, pass_fds=[listener.fileno()]) as process:
             try:
-                assert get("/new").endswith(b"begun, ended")
-                assert get("/later").endswith(b"begun")
+                for path in ("/later", "/raises!"):
+                    response, ended = get(path)
+                    assert not ended and b"ended" not in response
+                response, ended = get("/new")
+                assert ended and response.endswith(b"begun, ended")
             finally:
                 process.terminate()
+
+
+def test_wsgi_server_that_hides_its_socket_begins_no_stream_in_http_1_0() -> None:
+    environ = {"REQUEST_METHOD": "GET", "SERVER_PROTOCOL": "HTTP/1.0", "HTTP_WAYPOINT_TOKEN": "new"}
+    start: Any = lambda *_: pytest.fail("the header has left")  # noqa: E731
+    with fails("UNSUPPORTED"):
+        wsgi_stream(environ, start)

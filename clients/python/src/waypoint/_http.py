@@ -104,6 +104,11 @@ class Exchange:
         header = [(HEADER, token)] if len(token) <= MAX_HEADER_CHARS else []
         return [*others, *header, *self._browser.cookies(others, parts, stream=bool(self._outlet))]
 
+    @property
+    def streams(self) -> bool:
+        """Whether the response's header has left ahead of its body."""
+        return self._outlet is not None
+
     async def settle(self) -> None:
         """Comes before each piece of the body that follows its header, and before its end."""
         if self._outlet:

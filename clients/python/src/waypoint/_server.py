@@ -45,7 +45,7 @@ class Server:
 
     def pool_for(self, command: Word) -> Pool:
         """A connection that has carried a plain write refuses older IDs, such as a message's."""
-        return self._plain_writes if command == "EXPIRE" else self.pool
+        return self._plain_writes if command in ("EXPIRE", "PEXPIREAT") else self.pool
 
     def close(self) -> None:
         self.pool.close()

@@ -10,7 +10,7 @@ from typing import Any
 
 from . import _homes
 from ._commands import Commands
-from ._token import ALL, NEW, SEPARATOR, is_region_mark
+from ._token import ALL, COPY_MARK, NEW, SEPARATOR, is_region_mark
 from .errors import WaypointError
 from .session import Session
 
@@ -21,6 +21,7 @@ class Outlet:
     def __init__(self, session: Session, run: _homes.Runner, client: Commands | None = None) -> None:
         self._session, self._run, self._client = session, run, client
         self._homes: list[Commands] = []
+        self._heard: list[str] = []
         self._failure: WaypointError | None = None
 
     async def open(self) -> list[str]:
@@ -35,13 +36,18 @@ class Outlet:
         self._named = [part for part in header if part != ALL]  # a receiver takes that only once
         return header
 
+    def hear(self, header: str) -> Callable[[], None] | None:
+        """Takes the header of a peer that streams too, and need not be told what it has told us. See `renewer`."""
+        self._heard = [part for part in SEPARATOR.split(header) if part != ALL]
+        return renewer(self._session, header)
+
     async def settle(self) -> None:
         """Comes before each later piece is sent, and before the end. Once it has failed, nothing more may be."""
         if self._failure:
             raise self._failure
         past = self._session._past()
-        new_marks = past.mark_merges != self._pinned.mark_merges and not set(past.marks).issubset(self._named)
-        if past.tokens == self._pinned.tokens and not new_marks:
+        new_marks = past.mark_merges != self._pinned.mark_merges and {*past.marks} - {*self._named, *self._heard}
+        if {*past.tokens} <= {*self._pinned.tokens, *self._heard} and not new_marks:
             return
         try:
             if not self._homes:
@@ -59,6 +65,8 @@ class Outlet:
 def renewer(session: Session, header: str | None) -> Callable[[], None] | None:
     """What the receiver calls after each read, before the application gets the bytes. A whole body needs nothing."""
     marks = ".".join(filter(is_region_mark, SEPARATOR.split(header or "")))
+    if header and header.endswith(COPY_MARK):  # its sender pins nothing
+        marks = ALL
     return (lambda: session.merge(marks)) if marks else None
 
 

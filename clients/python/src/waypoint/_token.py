@@ -9,6 +9,8 @@ BROKEN = "broken"
 """Joined to a response's token once servers have refused the session for good."""
 ALL = "open"
 """The mark of every region. A session with a mark syncs with its region before the next cache call."""
+COPY_MARK = f".{ALL}.{NEW}"
+"""Ends a header that a Go or Node.js proxy has merely copied."""
 MAX_MARKS = 64
 
 SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas

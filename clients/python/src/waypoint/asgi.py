@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, MutableMapping
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from . import _background, _fastapi, _homes, _scope
@@ -18,6 +19,7 @@ from ._http import (
     is_inner_layer,
     plain_headers,
 )
+from ._reset import Reset, reset_in_asgi
 from .errors import WaypointError
 from .session import HEADER, copies_of, token_in
 
@@ -75,7 +77,7 @@ class Middleware:
             return
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
-        response = _Response(exchange, scope, send)
+        response = _Response(exchange, scope, receive, send)
         try:
             with exchange.session, _background.announced_to(response.before_background):
                 await self._app(scope, _renewing(receive, exchange.renew) if exchange.renew else receive, response.send)
@@ -89,6 +91,7 @@ class Middleware:
             await response.finish()
         finally:
             scope["headers"] = _encode(headers)
+            response.break_off()
 
 
 def _renewing(receive: Receive, renew: Callable[[], None]) -> Receive:
@@ -111,11 +114,13 @@ def _renewing(receive: Receive, renew: Callable[[], None]) -> Receive:
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, scope: Message, send: Send) -> None:
+    def __init__(self, exchange: Exchange, scope: Message, receive: Receive, send: Send) -> None:
         self._exchange, self._send = exchange, send
         self._settling = asyncio.Lock()  # keeps several tasks' messages in order
         self._route = _fastapi.Route(scope)
         self._inside_starlette = "app" in scope
+        self._find_reset = partial(reset_in_asgi, scope, receive)
+        self._reset: Reset | None = None
         self._held: Message | None = None
         self._parts = bytearray()  # the start of a body that waits with it
         self._end: list[Message] = []  # the end of the body, while it waits for the application to return
@@ -172,14 +177,21 @@ class _Response:
             for message in self._end:
                 await self._release(streaming=False)
                 await self._send(message)
+            self._reset = None
         finally:
             self._end, self._finishing = [], False
+
+    def break_off(self) -> None:
+        """Keeps a stream that has not ended from looking whole."""
+        if self._reset:
+            self._reset()
 
     async def _settle(self) -> None:
         try:
             async with self._settling:
                 await self._exchange.settle()
         except WaypointError:
+            self.break_off()
             if self._inside_starlette:
                 # An HTTP middleware further out ends the body when we raise, unless its last message was of this kind.
                 with suppress(Exception):  # the server refuses it
@@ -197,7 +209,11 @@ class _Response:
         if start:
             self.begun = True
             parts, self._parts = bytes(self._parts), bytearray()
-            await self._send(await self._with_token(start, streaming))
+            start = await self._with_token(start, streaming)
+            if self._exchange.streams and self._bytes_left == math.inf:
+                self.begun = False  # so that a refusal is answered with the token
+                self._reset, self.begun = self._find_reset(), True
+            await self._send(start)
             if parts:
                 await self._send({"type": "http.response.body", "body": parts, "more_body": True})
 

@@ -10,6 +10,7 @@ from . import _homes
 from ._cookie import domain_attribute
 from ._http import WITHHELD, EntryPoints, Exchange, content_length, is_inner_layer, plain_headers
 from ._io import finish
+from ._reset import Reset, reset_in_wsgi
 from ._stream import WatchedFile
 from .errors import WaypointError
 
@@ -57,7 +58,7 @@ class Middleware:
             return [body]
         if not exchange:
             return self._app(environ, start_response)
-        response, environ = _Response(exchange, start_response), {**environ, _ENVIRON_KEY: WITHHELD}
+        response, environ = _Response(exchange, environ, start_response), {**environ, _ENVIRON_KEY: WITHHELD}
         if exchange.renew:
             environ["wsgi.input"] = WatchedFile(environ["wsgi.input"], exchange.renew)
         try:
@@ -71,8 +72,9 @@ class Middleware:
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, start_response: StartResponse) -> None:
-        self._exchange, self._start_response = exchange, start_response
+    def __init__(self, exchange: Exchange, environ: WSGIEnvironment, start_response: StartResponse) -> None:
+        self._exchange, self._environ, self._start_response = exchange, environ, start_response
+        self._reset: Reset | None = None
         self._head: tuple[str, list[tuple[str, str]]] | None = None
         self._released = False  # the header has been passed on
         self._bytes_left = math.inf
@@ -119,6 +121,7 @@ class _Response:
 
     def fail(self, error: Exception) -> Iterator[bytes]:
         """The server's own 500 would lack the token. This answers in its place, and then lets it log the error."""
+        self._break_off()
         if self._released or not self._exchange.owes_token():
             raise error
 
@@ -150,6 +153,8 @@ class _Response:
         self._bytes_left = math.inf if length is None else length
         streams_by = None if whole or first_bytes >= self._bytes_left else _homes.blocking
         headers = finish(self._exchange.response_headers(int(status[:3]), headers, streams_by))
+        if self._exchange.streams and length is None:
+            self._reset = reset_in_wsgi(self._environ)
         self._write = self._start_response(status, headers)
         self._released = True
 
@@ -161,8 +166,17 @@ class _Response:
         return chunk
 
     def _settle(self) -> None:
-        if self._bytes_left > 0:
-            finish(self._exchange.settle())
+        try:
+            if self._bytes_left > 0:
+                finish(self._exchange.settle())
+        except WaypointError:
+            self._break_off()
+            raise
+
+    def _break_off(self) -> None:
+        reset, self._reset = self._reset, None
+        if reset:
+            reset()
 
     def _write_now(self, data: bytes) -> None:
         self._pass(data)

@@ -19,19 +19,22 @@ from django.core.cache import caches
 from django.core.exceptions import ImproperlyConfigured
 
 from .._health import backoff
-from .._io import finish
+from .._io import Word, finish
 from .._words import key_word
 from ..errors import WaypointError
 from .cache import WaypointCache
 
 _FIRST_PAUSE = 0.002
-_SPARE_LIFE = 3600  # seconds by which one of a session's keys outlives the other, so that racing saves end neither
+_SPARE_LIFE = 3600  # seconds by which a session's live key outlives its data, so that racing saves end neither
+_HOUR_MS = 3_600_000
 
 
 class SessionStore(SessionBase):
     """A login creates a "live" key, saves only extend it, and a logout deletes it. A delete beats every extension.
 
-    Sessions of earlier releases have their data in that key until their next save, and a mark if they were ended.
+    Sessions of earlier releases have their data in that key, and a mark if they were ended. Replacing that data could
+    undo a logout. So a save moves the key's deadline to a whole hour, which says that its data is out of date. No
+    eviction can part that sign from the data.
     """
 
     _session_key: str | None
@@ -71,11 +74,10 @@ class SessionStore(SessionBase):
             self.delete()
             return
         longer = max(age, self.get_session_cookie_age()) + _SPARE_LIFE
-        live_ttl, data_ttl = (age, longer) if live else (longer, age)  # older data must not outlive newer
-        self._replace(data_key, before, self.encode(data).encode(), data_ttl)
+        self._replace(data_key, before, self.encode(data).encode(), age)
         if must_create:
-            self._replace(live_key, live, b"", live_ttl)
-        elif not finish(self._cache.client._commands.run(["EXPIRE", key_word(live_key), math.ceil(live_ttl)])):
+            self._replace(live_key, live, b"", longer)
+        elif not self._extend(live_key, longer, outdate=bool(live)):
             self._remove(data_key)
             raise UpdateError
 
@@ -93,14 +95,32 @@ class SessionStore(SessionBase):
         return bool(super()._validate_session_key(key) and key and len(key) <= 40 and key.isalnum())
 
     def _read(self, session_key: str) -> bytes | None:
-        return _data_of(*self._latest(*self._keys(session_key)))
+        keys = self._keys(session_key)
+        live, data, ended = self._latest(*keys)
+        if live and not data and self._is_outdated(keys[0]):
+            live, data, ended = self._latest(*keys)  # the save may have come after the first read
+            live = live and b""
+        return _data_of(live, data, ended)
+
+    def _is_outdated(self, live_key: str) -> bool:
+        deadline_ms: int = self._run("PEXPIRETIME", key_word(live_key))
+        return deadline_ms < 0 or deadline_ms % _HOUR_MS == 0
+
+    def _extend(self, live_key: str, ttl: float, outdate: bool) -> bool:
+        if not outdate:
+            return bool(self._run("EXPIRE", key_word(live_key), math.ceil(ttl)))
+        hours = math.ceil((time.time() + ttl) * 1000 / _HOUR_MS)
+        return bool(self._run("PEXPIREAT", key_word(live_key), hours * _HOUR_MS))
+
+    def _run(self, *words: Word) -> Any:
+        return finish(self._cache.client._commands.run(words))
 
     def _keys(self, session_key: str) -> tuple[str, str, str]:
         key = self._cache.make_key(f"session:{{{session_key}}}")
         return key, f"{key}:data", f"{key}:deleted"
 
     def _latest(self, *keys: str) -> list[bytes | None]:
-        values: list[bytes | None] = finish(self._cache.client._commands.run(["MGET", *map(key_word, keys)]))
+        values: list[bytes | None] = self._run("MGET", *map(key_word, keys))
         return values
 
     # With no token between them, writes are ordered by their senders' clocks, which differ by a little. So these

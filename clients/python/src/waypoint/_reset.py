@@ -1,0 +1,79 @@
+"""Breaks off a response whose body ends where its connection does, as in HTTP/1.0 and under uWSGI.
+
+If the application only raised, the server would close the connection, and the caller would take the body for whole.
+Neither WSGI nor ASGI has a name for the connection, so such a stream begins only under a server that shows it.
+"""
+
+import asyncio
+import os
+import select
+import socket
+import struct
+import sys
+import threading
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from .errors import WaypointError
+
+Reset = Callable[[], None]
+
+
+def reset_in_wsgi(environ: Mapping[str, Any]) -> Reset | None:
+    """What breaks off a stream that has no length, unless raising is enough."""
+    if "uwsgi.version" in environ:
+        return partial(_take_away, sys.modules["uwsgi"].connection_fd())
+    if environ.get("SERVER_PROTOCOL") != "HTTP/1.0":
+        return None
+    if connection := environ.get("gunicorn.socket") or environ.get("werkzeug.socket"):
+        return partial(_take_away, connection.fileno())
+    raise _hidden()
+
+
+def reset_in_asgi(scope: Mapping[str, Any], receive: object) -> Reset | None:
+    """The same. In uvicorn `receive` is a method of what has the transport, and in gunicorn of that one's helper."""
+    if scope["type"] != "http" or scope.get("http_version") != "1.0":
+        return None
+    owner = getattr(receive, "__self__", None)
+    transport: Any = getattr(getattr(owner, "protocol", owner), "transport", None)
+    if hasattr(transport, "get_extra_info"):
+        return partial(_abort, transport)
+    raise _hidden()
+
+
+def _hidden() -> WaypointError:
+    return WaypointError(
+        "UNSUPPORTED",
+        "an HTTP/1.0 caller could not tell if this stream were broken off, since the server or outer middleware hides "
+        "the connection; use HTTP/1.1 (in nginx, `proxy_http_version 1.1`), or set Content-Length",
+    )
+
+
+def _take_away(fd: int) -> None:
+    """The server would shut the socket down before it closed it. So it is left an unconnected one in its place."""
+    _deny_an_end(fd)
+    with socket.socket() as unconnected:
+        os.dup2(unconnected.fileno(), fd, inheritable=False)
+
+
+def _abort(transport: asyncio.Transport) -> None:
+    if not transport.is_closing():
+        _deny_an_end(transport.get_extra_info("socket").fileno())
+        transport.abort()
+
+
+def _deny_an_end(fd: int) -> None:
+    with suppress(OSError), socket.socket(fileno=os.dup(fd)) as connection:  # the caller may have left
+        if connection.family in (socket.AF_INET, socket.AF_INET6):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        else:  # only TCP has resets
+            threading.Thread(target=_keep_until_caller_leaves, args=[connection.dup()], daemon=True).start()
+
+
+def _keep_until_caller_leaves(connection: socket.socket) -> None:
+    with connection:
+        poll = select.poll()
+        poll.register(connection, select.POLLHUP)
+        poll.poll()
