@@ -70,7 +70,7 @@ func outcome(r *Record) string {
 	if r.Flags&Dead != 0 {
 		return fmt.Sprint(r.Version, r.Flags, r.Type, retimingOf(r))
 	}
-	return fmt.Sprint(r.Version, r.Flags, r.Type, retimingOf(r), r.Expires, r.Value, IsHint(r))
+	return fmt.Sprint(r.Version, r.Flags, r.Type, retimingOf(r), r.Expires, string(r.Value), IsHint(r))
 }
 
 func TestOrderAndRepetitionMakeNoDifferenceToAJoin(t *testing.T) {

@@ -58,7 +58,7 @@ func (w *writes) forget(before stamp.Time) {
 	}
 }
 
-func (w *writes) empty() bool { return w.own.Empty() && w.priorDots.Empty() && w.beaten.Empty() }
+func (w *writes) noWrites() bool { return w.own.Empty() && w.priorDots.Empty() && w.beaten.Empty() }
 
 // raise makes dots cover the writes.
 func (w *writes) raise(dots *stamp.Dots) {
