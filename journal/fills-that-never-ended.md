@@ -11,3 +11,5 @@ Those lost their lease, so an 8 s loader still ran 181 times for one key. A hold
 The first fix had a region wait from the lower region's fill. But that region loads again only once its fill is cancelled, which can be a whole load later. If the regions began at different moments, their loads went on overlapping. The wait now counts from the last fill of the clash. Only regions that took part in it are waited for, or two that waited for an idle third would begin together. `TestRacingFillsEndWithARowCached` staggers three regions, and with 8 s loaders ends after 5 loads.
 
 A replica can time only the fill that it shows, so it allows the lower region twice that and a second. A region that is slower still is overtaken again. Timing the whole run of earlier fills would cover that, but by our reasoning could make a fast, often deleted key wait for many seconds, so it was not built.
+
+With its cores stalled, a Python holder of a 6 s load lost its 500 ms lease again and again, and 20 callers made 7 loads. A renewal now lasts as long as the lease has been held, from 500 ms to 2 s. An option for the term would have helped only those who set it.

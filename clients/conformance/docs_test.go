@@ -37,7 +37,8 @@ func TestDocsServicesBookThroughAPauseAndARollingRestart(t *testing.T) {
 			_, err = fetch(r.Context(), carrying, http.MethodPost, payment+r.URL.Path, "")
 		}
 		if err != nil || string(fare) != "399" {
-			http.Error(w, fmt.Sprintf("the fare is %q (%v)", fare, err), http.StatusInternalServerError)
+			t.Logf("billing has the fare %q (%v)", fare, err)
+			http.Error(w, "", http.StatusInternalServerError)
 		}
 	})))
 	pricing := startPython(t, python.Command("-m", "uvicorn", "--fd", "3", "--log-level", "warning", "pricing:application"), dir,
@@ -95,8 +96,10 @@ func copyFilesInDocs(t *testing.T) (dir string) {
 	page, err := os.ReadFile("../../docs/python.md")
 	must(t, err)
 	dir = t.TempDir()
+	// Outside debugging, Django mails the cause of an error and does not print it.
+	const logErrors = "import logging\nlogging.basicConfig()\n"
 	for _, block := range regexp.MustCompile("(?s)```python\n# (\\w+\\.py)\n(.*?)```").FindAllSubmatch(page, -1) {
-		must(t, os.WriteFile(filepath.Join(dir, string(block[1])), block[2], 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, string(block[1])), []byte(string(block[2])+logErrors), 0o600))
 	}
 	return dir
 }

@@ -75,7 +75,7 @@ func refusalBesideACopy(s *stage) {
 			seen = got == c.answers[0]
 		}
 		if !seen {
-			s.Errorf("it never got %q", c.answers[0])
+			s.spoil("it never got %q", c.answers[0])
 		}
 	}
 }

@@ -43,7 +43,7 @@ func lateAnswer(s *stage) {
 	})
 	s.want("ok v", cache, s.set("k", "v"), s.get("k"))
 	if n := reads.Load(); n > 12 {
-		s.Errorf("the read was sent %d times", n)
+		s.spoil("the read was sent %d times", n)
 	}
 }
 
@@ -86,7 +86,7 @@ func callGoesAbroad(s *stage) {
 		abroad.Store(0)
 		s.want(strings.TrimSpace(strings.Repeat("nil ", reads)), cache, slices.Repeat([]step{s.get("local")}, reads)...)
 		if n := abroad.Load(); n > reads/2 { // on a busy machine, silence may send a copy there
-			s.Errorf("%d of %d reads of %s went to another region", n, reads, who)
+			s.spoil("%d of %d reads of %s went to another region", n, reads, who)
 		}
 	}
 	staysHome("a local session")

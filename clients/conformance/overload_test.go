@@ -27,6 +27,6 @@ func turnedAwayTwice(s *stage) {
 		s.want("!TURNEDAWAY", cache, s.get("k"))
 	}
 	if sent := plenty - refusals.Load(); sent > reads*5/2 { // a busy machine makes the client send some copies
-		s.Errorf("%d reads were sent %d times, want twice each", reads, sent)
+		s.spoil("%d reads were sent %d times, want twice each", reads, sent)
 	}
 }

@@ -33,13 +33,12 @@ func (s *stage) page(database func(from string, keys []string) []string, keys ..
 func pageOfRows(s *stage) {
 	var commands atomic.Int32
 	var seen sync.Map // on a busy machine the relay seems silent, and gets copies
-	counted, requireNoFallback := s.patient(s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+	counted := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
 		if _, copied := seen.LoadOrStore(strings.Join(words, " "), true); !copied && strings.HasPrefix(words[0], "WP.") {
 			commands.Add(1)
 		}
 		return pass()
-	}))
-	defer requireNoFallback()
+	})
 	queries := make(chan string, 16)
 	database := func(from string, keys []string) (rows []string) {
 		queries <- from + ":" + strings.Join(slices.Sorted(slices.Values(keys)), ",")
@@ -60,7 +59,7 @@ func pageOfRows(s *stage) {
 			got = append(got, <-queries)
 		}
 		if strings.Join(got, " ") != asked {
-			s.Fatalf("the queries were %q, not %q", got, asked)
+			s.mismatch(strings.Join(got, " "), asked)
 		}
 	}
 
@@ -70,6 +69,7 @@ func pageOfRows(s *stage) {
 
 	one, other := "x@"+s.key("one"), "y@"+s.key("other")
 	want("primary,primary,any", "primary:x@one,y@other", s.east, one, other, "a")
+	s.requireNoFallback()
 	s.want("set", counted, s.get("set"))
 	commands.Store(0)
 	want("primary,primary,any,primary", "", counted, one, other, "c", "changed")

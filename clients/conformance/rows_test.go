@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -35,24 +33,6 @@ func (s step) lag(context.Context) (time.Duration, error) {
 		return 0, io.ErrUnexpectedEOF
 	}
 	return time.Duration(s.LagMs) * time.Millisecond, nil
-}
-
-// patient returns a client that waits for a busy machine, so that none of its calls may fall back.
-func (s *stage) patient(addrs []string) (cache []string, requireNoFallback func()) {
-	cache = slices.Concat([]string{"patient"}, addrs)
-	return cache, func() { s.want("0", cache, step{Op: "fallbacks"}) }
-}
-
-// patiently tells a story with patient clients.
-func patiently(tell func(*stage)) func(*stage) {
-	return func(s *stage) {
-		var checkEast, checkWest func()
-		s.east, checkEast = s.patient(s.east)
-		s.west, checkWest = s.patient(s.west)
-		tell(s)
-		checkEast()
-		checkWest()
-	}
 }
 
 func laggingStandby(s *stage) {
@@ -102,16 +82,18 @@ func loadIsShared(s *stage) {
 // crowd makes one read in many sessions at once, which must share its loads.
 func (s *stage) crowd(result string, read step, loads *atomic.Int32) {
 	var callers sync.WaitGroup
-	for range 20 {
-		callers.Go(func() {
-			if _, body, _ := s.post("/run", []string{"new"}, encode(s.east, read)); body != result {
-				s.Errorf("got %q", body)
-			}
-		})
+	got := make([]string, 20)
+	for i := range got {
+		callers.Go(func() { _, got[i], _ = s.post("/run", []string{"new"}, s.encode(s.east, read)) })
 	}
 	callers.Wait()
+	for _, body := range got {
+		if body != result {
+			s.mismatch(body, result)
+		}
+	}
 	if loads.Load() > 3 { // each replica may grant a lease, if another is slow to answer
-		s.Errorf("there were %d loads", loads.Load())
+		s.spoil("there were %d loads", loads.Load())
 	}
 }
 
@@ -126,7 +108,7 @@ func impatientCaller(s *stage) {
 	impatient := s.load("k", func() string { return "loaded twice" })
 	impatient.WaitMs = 100
 	s.want("!TRYAGAIN", s.east, s.load("k", func() string {
-		_, got, _ := s.post("/run", []string{token.New}, encode(s.east, impatient))
+		_, got, _ := s.post("/run", []string{token.New}, s.encode(s.east, impatient))
 		return got
 	}))
 }
@@ -283,41 +265,30 @@ func timeInEast(text string) stamp.Time {
 	return t.Past()[eastRegion]
 }
 
-// awaitTheWest waits until every node there shows the task's writes in the east to new sessions.
-// One session's read cannot tell that, since a client may take the next to a node that is behind.
-func (s *stage) awaitTheWest() {
-	written := timeInEast(s.token)
-	lags := func(held node.ReplicaStatus) bool { return held.Watermark[eastRegion] < written }
-	for _, name := range []string{"us-west-1", "us-west-2", "us-west-3"} {
-		testutil.Eventually(s.T, name+" has the east's writes", func() bool {
-			report, err := survey.Plain().Report(s.Context(), s.cluster.Node(name).HTTP)
-			return err == nil && report.Floor[eastRegion] >= written && !slices.ContainsFunc(report.Replicas, lags)
-		})
-	}
-}
-
 // A delete cannot reach a region that is cut off, and no standby there has heard of it.
 func deleteBehindACut(s *stage) {
 	bystander := *s
 	inNewSession := func(read step) (body string) {
-		_, body, bystander.token = s.post("/run", []string{token.New}, encode(s.west, read))
+		_, body, bystander.token = s.post("/run", []string{token.New}, s.encode(s.west, read))
 		return body
 	}
 	s.want("30 400", s.east, s.row("tax", "", "30 1", "30 1"), s.row("fare", "", "400 1", "400 1"))
 	filled := timeInEast(s.token)
-	s.awaitTheWest()
+	s.cluster.AwaitVisible(s.T, s.token)
 	s.cluster.Fault("cut us-east")
 	defer s.cluster.Fault("heal")
 	s.want("ok ok", s.east, step{Op: "del", Key: s.key("tax"), Revision: 2}, step{Op: "del", Key: s.key("fare"), Revision: 2})
 	read := s.row("fare", "", "400 1", "455 2")
+	s.requireNoFallback()
 	s.want("455", s.west, read)
+	s.fallbacks = s.countFallbacks() // that call had to
 	if got := inNewSession(s.get("fare")); got != "400" {
 		s.Errorf("a session that crosses no cut got %s", got)
 	}
 	s.cluster.Fault("heal")
 	testutil.Eventually(s.T, "the delete arrives", func() bool { return inNewSession(s.get("fare")) == "nil" })
 	bystander.want("35", s.west, s.row("tax", "", "30 1", "35 2"))
-	s.awaitTheWest()
+	s.cluster.AwaitVisible(s.T, s.token)
 	// A miss's token is what protects the load that follows, at a node that is behind.
 	for _, command := range []string{"WP.GET", "WP.ROWS"} {
 		miss := resptest.Dial(s.T, s.west[0]).Do(command, s.key("fare"), token.New)
@@ -351,6 +322,6 @@ func mergeBeforeAFallback(s *stage) {
 	})
 	s.want("455", down, s.row("fare", "", "400 1", "455 2"))
 	if merges.Load() > 8 { // two are usual, and a call's whole timeout has room for twelve
-		s.Errorf("the merge was tried %d times before the turn to the database", merges.Load())
+		s.spoil("the merge was tried %d times before the turn to the database", merges.Load())
 	}
 }

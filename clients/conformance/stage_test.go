@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -42,10 +43,13 @@ type stage struct {
 	driver     string
 	east, west []string
 	token      string
+	// The rest is for stalls_test.go. Kind goes before the addresses of the story's clients.
+	kind, fallbacks []string
+	retellings      int
 }
 
 // key returns a key that no other story uses.
-func (s *stage) key(name string) string { return s.Name() + ":" + name }
+func (s *stage) key(name string) string { return s.Name() + strconv.Itoa(s.retellings) + ":" + name }
 
 func (s *stage) get(key string) step        { return step{Op: "get", Key: s.key(key)} }
 func (s *stage) del(key string) step        { return step{Op: "del", Key: s.key(key)} }
@@ -68,12 +72,19 @@ func encode(cache []string, steps ...step) string {
 	return string(text)
 }
 
+func (s *stage) encode(cache []string, steps ...step) string {
+	return encode(slices.Concat(s.kind, cache), steps...)
+}
+
 // want runs steps in the task's session, and requires these results.
 func (s *stage) want(results string, cache []string, steps ...step) {
 	s.Helper()
-	status, body, token := s.post("/run", []string{s.token}, encode(cache, steps...))
-	if status != http.StatusOK || body != results {
+	status, body, token := s.post("/run", []string{s.token}, s.encode(cache, steps...))
+	if status != http.StatusOK {
 		s.Fatalf("got %d %.300q, want %.300q", status, body, results)
+	}
+	if body != results {
+		s.mismatch(body, results)
 	}
 	s.token = token
 }

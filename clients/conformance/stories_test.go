@@ -28,28 +28,28 @@ var stories = []struct {
 	{"a standby is used only if it reports a short lag", patiently(laggingStandby)},
 	{"a group is invalidated in one call", patiently(groupIsInvalidated)},
 	{"a load in a group replaces no Set", patiently(setInAGroup)},
-	{"warming loses to concurrent writes", warmingLoses},
+	{"warming loses to concurrent writes", patiently(warmingLoses)},
 	{"callers that miss together share a load", patiently(loadIsShared)},
-	{"a cache that cannot judge a row leaves it to the primary", unjudgedRow},
+	{"a cache that cannot judge a row leaves it to the primary", patiently(unjudgedRow)},
 	{"every copy of a message's header counts", copiedHeader},
 	{"a write succeeds although the merge after it fails", failedMerge},
-	{"a merge does not put off the turn to the database", mergeBeforeAFallback},
+	{"a merge does not put off the turn to the database", despiteStalls(mergeBeforeAFallback)},
 	{"loads that race in two regions take no session back", patiently(racingLoads)},
 	{"a racing load replaces a SetRow, and no other write", patiently(writeRacesLoad)},
 	{"a write of a lower revision takes no session back", patiently(writeComesLate)},
-	{"a row that the cache did not take is not followed by an older one", bypassedRow},
-	{"a row that the database lacked does not come back", absentRow},
-	{"a full cache gives the primary's row", fullCache},
+	{"a row that the cache did not take is not followed by an older one", patiently(bypassedRow)},
+	{"a row that the database lacked does not come back", patiently(absentRow)},
+	{"a full cache gives the primary's row", patiently(fullCache)},
 	{"warming reads the primary", warmingReadsThePrimary},
 	{"warming loses to a delete on a slow clock", warmingNeedsNoClocks},
-	{"a warmed row with no revision is followed by no older one", warmingWithNoRevision},
-	{"warming replaces an invalidated row", warmingAgain},
-	{"a page takes one read and one query", pageOfRows},
+	{"a warmed row with no revision is followed by no older one", patiently(warmingWithNoRevision)},
+	{"warming replaces an invalidated row", patiently(warmingAgain)},
+	{"a page takes one read and one query", patiently(pageOfRows)},
 	{"callers that miss a page together share a query", patiently(pageIsShared)},
-	{"an outage during a page leaves the token short", outageInAPage},
+	{"an outage during a page leaves the token short", patiently(outageInAPage)},
 	{"a slow loader keeps its lease and its TTL", patiently(slowLoader)},
 	{"a caller waits for another's load only until its own deadline", patiently(impatientCaller)},
-	{"a user that may only read gets the row", readOnlyUser},
+	{"a user that may only read gets the row", patiently(readOnlyUser)},
 	{"a task uses two clusters through one header", twoClusters},
 	{"the token of another cluster is refused", wrongCluster},
 	{"a redelivered message makes the same writes", redelivery},
@@ -76,7 +76,7 @@ var stories = []struct {
 	{"a streamed request covers its late calls", streamedRequestIsSent},
 	{"a service sees a caller's writes at each line of its request", streamedRequestIsReceived},
 	{"a streamed page arrives whole, and its browser sees its writes", streamedPage},
-	{"a slow sync sends no call to the database, and a refused one does", syncBeforeARow},
+	{"a slow sync sends no call to the database, and a refused one does", despiteStalls(syncBeforeARow)},
 	{"cookies may be for a whole domain", cookieDomain},
 	{"a task with no token sees every write after a sync", webhook},
 	{"a proxy's name is sent back", senderComesBack},
@@ -88,26 +88,26 @@ var stories = []struct {
 	{"an atomic write from a slow clock lives", atomicFromSlowClock},
 	{"a TTL may be shorter than a round trip", briefTTL},
 	{"a new ID is dated after the pause before it", renewalAfterPauses},
-	{"a slow reading of the clock is not trusted", slowClock},
-	{"refusals are retried or reported", refusals},
+	{"a slow reading of the clock is not trusted", despiteStalls(slowClock)},
+	{"refusals are retried or reported", despiteStalls(refusals)},
 	{"an error denies a write only if no copy can have landed", refusalsAfterACopy},
-	{"a refused write waits for its other copy", refusalBesideACopy},
+	{"a refused write waits for its other copy", despiteStalls(refusalBesideACopy)},
 	{"a write that may have landed before a suspension takes no new ID", unseenSuspension},
-	{"a session that is turned away is retried once", turnedAwayTwice},
+	{"a session that is turned away is retried once", despiteStalls(turnedAwayTwice)},
 	{"a reply of the wrong shape is not taken", misshapenReplies},
 	{"a paused server is left", pausedServer},
 	{"a silent connection is left", silentConnection},
-	{"copies of large writes do not choke a slow link", slowLink},
+	{"copies of large writes do not choke a slow link", despiteStalls(slowLink)},
 	{"large writes leave a silent server", largeWritesLeave},
-	{"large writes leave a silent server for a busy one", largeWritesLeaveForABusyServer},
-	{"a slow server is left, and taken back", slowServer},
-	{"a call on its way gets its answer", lateAnswer},
+	{"large writes leave a silent server for a busy one", despiteStalls(largeWritesLeaveForABusyServer)},
+	{"a slow server is left, and taken back", despiteStalls(slowServer)},
+	{"a call on its way gets its answer", despiteStalls(lateAnswer)},
 	{"a server with no room for a connection is left", fullServer},
-	{"a call that its region cannot serve goes to one that can", callGoesAbroad},
+	{"a call that its region cannot serve goes to one that can", despiteStalls(callGoesAbroad)},
 	{"a client that starts on a far server comes home", startAbroad},
 	{"a server on another machine is the first fallback", otherMachineFirst},
 	{"a far machine does not pass a neighbour that is listed before it", neighbourBeforeFarMachine},
-	{"a cut keeps a delete from other sessions, and only until it heals", deleteBehindACut},
+	{"a cut keeps a delete from other sessions, and only until it heals", patiently(deleteBehindACut)},
 }
 
 func writesFollowTheToken(s *stage) {
@@ -324,12 +324,13 @@ func renewalAfterPauses(s *stage) {
 func slowClock(s *stage) {
 	const stall = 1500 * time.Millisecond
 	var answered time.Time
+	var wrongAge atomic.Int64
 	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
 		if words[0] == "WP.DEL" {
 			digits, _, _ := strings.Cut(words[len(words)-1], "-")
 			micros, _ := strconv.ParseInt(digits, 10, 64)
 			if made := time.UnixMicro(micros); answered.Sub(made) > stall/3 || time.Until(made) > stall/3 {
-				s.Errorf("the write's ID was %v old", time.Since(made))
+				wrongAge.Store(int64(time.Since(made)))
 			}
 		}
 		reply := pass()
@@ -340,6 +341,9 @@ func slowClock(s *stage) {
 		return reply
 	})
 	s.want("ok", cache, s.del("k"))
+	if age := time.Duration(wrongAge.Load()); age != 0 { // its next readings may have been slow too
+		s.spoil("the write's ID was %v old", age)
+	}
 }
 
 func refusals(s *stage) {

@@ -185,7 +185,7 @@ func syncBeforeARow(s *stage) {
 	s.token = marked
 	s.want("loaded", cutOff, read)
 	if syncs.Load() > 8 { // as in mergeBeforeAFallback
-		s.Errorf("the sync was tried %d times before the turn to the database", syncs.Load())
+		s.spoil("the sync was tried %d times before the turn to the database", syncs.Load())
 	}
 }
 

@@ -17,9 +17,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-// standbyDelay is longer than the second within which everyone must see a change,
-// so the standby cannot hide a stale fill by catching up.
-const standbyDelay = 3 * time.Second
+// standbyDelay is about the most with which a loader may still read a standby.
+const standbyDelay = 29 * time.Second
 
 // postgres is a primary and its standby, which listen only on sockets in dir.
 type postgres struct {
@@ -40,6 +39,7 @@ func startPostgres(t *testing.T, schema string) *postgres {
 	_, err = db.primary.Exec(t.Context(), schema)
 	testutil.NoError(t, err)
 	db.run("pg_basebackup", "--pgdata=standby", "--dbname="+db.url(1), "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+	// The standby cannot hide a stale fill by catching up.
 	db.standby = db.serve("standby", 2, fmt.Sprint("--recovery_min_apply_delay=", standbyDelay.Milliseconds()))
 	return db
 }

@@ -95,20 +95,21 @@ func (a *agency) expectRaised(session context.Context, t *testing.T, group strin
 	}
 }
 
-// aSecondAfter waits until everyone must see a change.
-func aSecondAfter(changed time.Time) { time.Sleep(time.Until(changed.Add(time.Second))) }
+// awaitEverywhere waits until every node shows a session's writes to new sessions. The fault suite times that.
+func (a *agency) awaitEverywhere(session context.Context, t *testing.T) {
+	a.cluster.AwaitVisible(t, testutil.Must(client.SessionFrom(session)).Export())
+}
 
 func (a *agency) fillFromAStandby(t *testing.T) {
 	const followed, raced, untouched = 111, 112, 113
 	ctx, options := begin(t), client.RowOptions{TTL: time.Hour, StandbyLag: standbyLag}
-	began, revision := time.Now(), a.raise(t, "id = 112")
+	revision := a.raise(t, "id = 112")
 	// This fill comes between the commit and the delete.
 	_, err := a.west.GetOrLoadRow(begin(t), key(raced), options, a.loader(raced))
 	testutil.NoError(t, err)
 	testutil.NoError(t, a.east.DelRow(ctx, key(raced), revision))
 	testutil.NoError(t, a.east.DelRow(ctx, key(followed), a.raise(t, "id = 111")))
 	testutil.NoError(t, a.east.DelRow(ctx, key(untouched), a.raise(t, "id = 113")))
-	changed := time.Now()
 
 	var loaded []string
 	price, err := a.west.GetOrLoadRow(ctx, key(followed), options, func(ctx context.Context, from client.Source) ([]byte, int64, error) {
@@ -116,11 +117,11 @@ func (a *agency) fillFromAStandby(t *testing.T) {
 		loaded = append(loaded, string(price))
 		return price, revision, err
 	})
-	if string(price) != "1211" || err != nil || loaded[0] != "211" && time.Since(began) < standbyDelay {
+	if string(price) != "1211" || err != nil || loaded[0] != "211" {
 		t.Errorf("got %s (%v) after loading %v; want the standby's 211 refused, and then 1211", price, err, loaded)
 	}
 	a.expectRaised(ctx, t, "", followed, raced)
-	aSecondAfter(changed)
+	a.awaitEverywhere(ctx, t)
 	a.expectRaised(begin(t), t, "", followed, raced, untouched)
 }
 
@@ -131,19 +132,19 @@ func (a *agency) purgeWithAFillInFlight(t *testing.T) {
 		_, err := a.west.GetOrLoadRow(ctx, key(id), options, a.loader(id))
 		testutil.NoError(t, err)
 	}
-	var changed time.Time
+	changed := false
 	_, err := a.west.GetOrLoadRow(begin(t), key(inFlight), options, func(loadCtx context.Context, from client.Source) ([]byte, int64, error) {
 		price, revision, err := a.loader(inFlight)(loadCtx, from)
-		if changed.IsZero() {
+		if !changed {
 			a.raise(t, "airline = 'BA'")
 			testutil.NoError(t, a.east.Invalidate(ctx, "BA"))
-			changed = time.Now()
+			changed = true
 		}
 		return price, revision, err
 	})
 	testutil.NoError(t, err)
 	a.expectRaised(ctx, t, "BA", 1, inFlight, 8, 50)
-	aSecondAfter(changed)
+	a.awaitEverywhere(ctx, t)
 	a.expectRaised(begin(t), t, "BA", 1, 2, inFlight, 8, 9, 100)
 }
 
@@ -170,7 +171,6 @@ func (a *agency) changeWhileWarming(t *testing.T) {
 		a.raise(t, fmt.Sprint("id = ", id))
 		testutil.NoError(t, a.west.Del(ctx, key(id)))
 	}
-	changed := time.Now()
 	_, err = io.Copy(input, lines)
 	testutil.NoError(t, err)
 	testutil.NoError(t, input.Close())
@@ -179,7 +179,7 @@ func (a *agency) changeWhileWarming(t *testing.T) {
 	t.Log(&report)
 
 	a.expectCached(ctx, t, []int{first, last}, "", "")
-	aSecondAfter(changed)
+	a.awaitEverywhere(ctx, t)
 	a.expectCached(begin(t), t, []int{first, last, first + 1}, "", "", "300")
 }
 

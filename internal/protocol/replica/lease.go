@@ -15,14 +15,18 @@ type leases struct {
 }
 
 type loadLease struct {
-	loader uint64
-	until  stamp.Time
+	loader       uint64
+	began, until stamp.Time
 	// missed is the version that the loader's miss saw. Its fill cannot answer a
 	// miss that has seen a higher one.
 	missed stamp.Version
 	// failures counts the loaders that gave it up.
 	failures int
 }
+
+// termAfter returns the term of a lease that has been held for so long. The more a second load would
+// cost, the longer a pause its holder is allowed.
+func termAfter(held stamp.Time) stamp.Time { return min(max(held, leaseTerm), 4*leaseTerm) }
 
 // givesTurn reports whether a loader that has missed should load the key.
 //
@@ -33,7 +37,7 @@ func (s *reads) givesTurn(hash, loader uint64, missed stamp.Version, clash mvcc.
 	// Its load may be slower than the one that was timed. One term is for its last lease to
 	// lapse, and one for its fill's way here.
 	last := clash.Filled.Max()
-	turnAt := last + min(2*clash.Took, longestLoad) + 2*leaseTerm
+	turnAt := last + min(2*clash.Took, longestLoad) + termAfter(2*clash.Took) + leaseTerm
 	for _, filled := range clash.Filled[:s.home] {
 		if filled > last-clash.Took && s.env.Now < turnAt {
 			return false
@@ -73,7 +77,7 @@ func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, clashed boo
 	case l.loader != 0:
 		return false
 	}
-	l.loader, l.until = loader, now+leaseTerm
+	l.loader, l.began, l.until = loader, now, now+leaseTerm
 	ls.put(hash, l)
 	return true
 }
@@ -81,7 +85,7 @@ func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, clashed boo
 // renew gives the loader's lease, if it has one, another term.
 func (ls *leases) renew(hash, loader uint64, now stamp.Time) {
 	if l := ls.find(hash, now); l.loader == loader {
-		l.until = now + leaseTerm
+		l.until = now + termAfter(now-l.began)
 		ls.put(hash, l)
 	}
 }
