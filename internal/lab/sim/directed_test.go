@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -24,12 +26,16 @@ func direct(t *testing.T, scenario Scenario, nodes []int, adjust func(*plan), sc
 	t.Parallel()
 	for seed := range *storySeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if err := playStory(seed, scenario, nodes, adjust, script); err != nil {
+			if err := playStory(seed, scenario, nodes, adjust, script); errors.Is(err, errNoSwitches) {
+				t.Skip(err)
+			} else if err != nil {
 				t.Fatal(err)
 			}
 		})
 	}
 }
+
+var errNoSwitches = errors.New("this story needs -tags invariants")
 
 func playStory(seed uint64, scenario Scenario, nodes []int, adjust func(*plan), script func(*world)) error {
 	return newWorld(seed, Options{}).tell(scenario, nodes, adjust, script).Err
@@ -45,6 +51,9 @@ func (w *world) tell(scenario Scenario, nodes []int, adjust func(*plan), script 
 		clients: 4, think: 10 * ms, updates: 30,
 	}
 	adjust(&w.plan)
+	if w.tuning.Switches != 0 && !invariants.Enabled {
+		return Result{Err: errNoSwitches}
+	}
 	for i := range 4 {
 		w.keys = append(w.keys, w.newKey(w.dice, i))
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 )
@@ -14,6 +15,8 @@ func expectFailure(t *testing.T, issue, known string, scenario Scenario, nodes [
 	for seed := range *storySeeds {
 		switch err := playStory(seed, scenario, nodes, adjust, script); {
 		case err == nil:
+		case errors.Is(err, errNoSwitches):
+			t.Skip(err)
 		case strings.Contains(err.Error(), known):
 			shown = true
 			t.Logf("expected to fail, for the known issue %q: %v", issue, err)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -142,7 +143,7 @@ func (w *world) awaitSeal() bool {
 
 // outlives reports whether a write was acknowledged by a region that stays, which then had all its past.
 func (w *world) outlives(wr *write) bool {
-	return w.tuning.CutGrace == 0 && slices.ContainsFunc(w.acked[:len(w.regions)-1], func(acked oracle.Set) bool { return acked.Has(wr.number) })
+	return !w.tuning.Has(nodeview.OverlookCuts) && slices.ContainsFunc(w.acked[:len(w.regions)-1], func(acked oracle.Set) bool { return acked.Has(wr.number) })
 }
 
 // diesAlone reports whether the loss of a region is the run's only fault, but for cuts of its own links,

@@ -37,7 +37,7 @@ func (g *Gateway) awaitArrival(op *Op, past *stamp.Vector) (final bool, err erro
 	switch {
 	case hearing == nodeview.Unheard:
 		return true, g.cutOffFrom(silent)
-	case g.env.Tuning.CutGrace != 0, hearing == nodeview.Heard && (op.lacksID() || g.isFar(op)):
+	case g.env.Tuning.Has(nodeview.OverlookCuts), hearing == nodeview.Heard && (op.lacksID() || g.isFar(op)):
 		// It goes by its replica's floor. And once it has its version, no wait can make it undo a later write.
 		return false, nil
 	case hearing == nodeview.Heard:

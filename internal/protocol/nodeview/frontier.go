@@ -64,9 +64,10 @@ func (v *View) Hear(r stamp.Region, in *Inbound) Hearing {
 		f.floor, f.floorRoseAt = floor, v.Mono
 	}
 	switch {
-	case f.at != 0 && f.stillFor(v.TickDueAt)-v.Tuning.CutGrace > max(2*patience, SilentAfter):
+	case v.Tuning.Has(OverlookCuts):
+	case f.at != 0 && f.stillFor(v.TickDueAt) > max(2*patience, SilentAfter):
 		return Unheard
-	case f.stillFor(v.Mono)-v.Tuning.CutGrace > patience:
+	case f.stillFor(v.Mono) > patience:
 		return Late
 	}
 	return Heard

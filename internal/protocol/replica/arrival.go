@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
@@ -18,7 +19,7 @@ import (
 // writeOnArrival lets a write go on, or holds it for its past.
 func (s *writes) writeOnArrival(from topology.NodeID, req *wire.Request) {
 	switch {
-	case s.hasPastOf(req), s.env.Tuning.CutGrace != 0:
+	case s.hasPastOf(req), s.env.Tuning.Has(nodeview.OverlookCuts):
 		s.writeOrHold(from, req)
 	case !s.current:
 		s.refuse(from, req.ID, wire.Elsewhere)

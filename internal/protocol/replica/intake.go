@@ -97,6 +97,7 @@ func (s *intake) take(r stamp.Region, j int, run *wire.Run) bool {
 
 // admit makes a committed entry known to reads.
 func (s *intake) admit(e *mvcc.Entry) {
+	s.checkAdmitted(e)
 	s.versions.leads.addEntry(e, s.env.Now)
 	s.hold(e)
 	if mvcc.Unranked(&e.Record) {

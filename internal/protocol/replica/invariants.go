@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -31,6 +32,41 @@ func (s *group) checkAcknowledged(p *peer, late stamp.Time) {
 	}
 	if safe := max(own.after(own.firm)[0].From, late); safe <= p.last.closed {
 		invariants.Broken("shard %d commits a write at %d, and its peer had closed %d", s.shard, safe, p.last.closed)
+	}
+}
+
+// checkAnswered asserts that a write which is acknowledged is on all three replicas, or on two and
+// this one's disk. It goes by the positions that syncs have covered, where release goes by their numbers.
+func (s *acks) checkAnswered(a *heldAck) {
+	if !invariants.Enabled {
+		return
+	}
+	onTwo, onThree, onDisk := a.seq <= s.own().firm, a.seq <= s.neighbours.heldByAll(), a.seq <= s.exposure.synced[s.id.Replica]
+	if !onTwo || !onDisk && (!onThree || s.env.Syncs.Always) {
+		invariants.Broken("shard %d acknowledges a write that is on two replicas: %t, on three: %t, on its disk: %t", s.shard, onTwo, onThree, onDisk)
+	}
+}
+
+// checkAdmitted asserts that reads are shown only committed entries.
+func (s *intake) checkAdmitted(e *mvcc.Entry) {
+	if invariants.Enabled && e.Safe < max(e.From, 1) {
+		invariants.Broken("shard %d admits an entry of %d, which is safe at %d", s.shard, e.From, e.Safe)
+	}
+}
+
+// checkShipped asserts that a stream vouches for no more than the replica holds, and that
+// only secure writes leave their region.
+func (s *streams) checkShipped(sub *subscription, m *wire.Append) {
+	if !invariants.Enabled {
+		return
+	}
+	if m.Watermark > s.watermark[m.Origin] {
+		invariants.Broken("shard %d vouches for %d, past its watermark %d", s.shard, m.Watermark, s.watermark[m.Origin])
+	}
+	for j, run := range &m.Runs {
+		if m.Origin == s.home && sub.node.Region() != s.home && run.Last > max(run.Prev, s.exposure.secureThrough(j)) {
+			invariants.Broken("shard %d sends log %d abroad up to %d, which is not secure", s.shard, j, run.Last)
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ type acksUses struct {
 	*holdings
 	neighbours *neighbours
 	journal    *journal
+	exposure   *exposure
 }
 
 type intakeUses struct {
@@ -306,7 +307,7 @@ func (s *Replica) joinParts() {
 	s.history.historyUses = historyUses{holdings: h}
 	s.journal.journalUses = journalUses{holdings: h, history: &s.history, salvaging: &s.salvaging}
 	s.exposure.exposureUses = exposureUses{holdings: h, neighbours: &s.neighbours}
-	s.acks.acksUses = acksUses{holdings: h, neighbours: &s.neighbours, journal: &s.journal}
+	s.acks.acksUses = acksUses{holdings: h, neighbours: &s.neighbours, journal: &s.journal, exposure: &s.exposure}
 	s.intake.intakeUses = intakeUses{
 		holdings: h, leases: &s.leases, versions: &s.versions, history: &s.history, journal: &s.journal,
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -20,6 +21,9 @@ func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 	st := &rd.standing
 	s.standingFor(req, st)
 	s.addForOnlookers(st)
+	if s.env.Tuning.Has(nodeview.OldStandings) && s.old != nil {
+		st = s.old
+	}
 	if !s.spilled.Empty() { // looking at what has spilled fills buffers, and may bring it back
 		view := s.needs(&req.Cut)
 		if view.Merge(&st.Floor); s.spilled.MayShow(&view) {
@@ -79,3 +83,11 @@ func (o *owner) CameByCopy(e *mvcc.Entry) bool {
 }
 
 func (o *owner) MayBeRefused(t stamp.Time) bool { return o.gate.MayBeRefused(t) }
+
+// keepOldStanding takes one so seldom that the horizon passes each.
+func (s *reads) keepOldStanding() {
+	if s.env.Tuning.Has(nodeview.OldStandings) && (s.old == nil || s.env.Now-s.old.Now > 5*step) {
+		s.old = new(readrule.Standing)
+		s.Standing(s.old)
+	}
+}
