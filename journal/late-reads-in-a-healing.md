@@ -48,6 +48,21 @@ None was kept. None passed twice, and those that help most break something else:
 
 **Untried:** a share that starts low, lets the promised 8 MB through at once, and doubles while both ends' ticks are on time. It would charge only repair, and need no word from the receiver before the first clump. Standing by, the size of steps and the pace of settling all go by the same rate, and would have to be parted from it.
 
+## More threads, sooner
+
+Reads were also late in `TestLongLinkHeals`, whose backlog is only 8 MB. A node takes [more threads](one-thread-until-busy.md) after a window in which it has used 0.95 of a core. An idle node's window lasts 100 ms, and a thread whose host steals a tenth of its time never gets there.
+
+Now a backlog's turn calls for them once other work has kept it waiting for 4 ms. These are healings of 8 MB a side, on eight cores with mostly 15 to 35% of steal. Each pair was run alternately.
+
+| | healings | slowest local read in each, ms | their median | converged, s |
+| --- | --- | --- | --- | --- |
+| before | 12 | 61 to 150 | 104 | 0.72 to 0.92 |
+| **threads on that call** | 12 | 41 to 117 | 59 | 0.74 to 0.92 |
+| before | 8 | 71 to 151 | 104 | 0.70 to 0.96 |
+| all threads, always | 8 | 51 to 107 | 83 | 0.80 to 1.05 |
+
+Its effect on the long backlogs above was not measured.
+
 ## Where the link forbids 1 s
 
 A backlog of B bytes takes at least 1.17 B / C + 112 ms over a path of 225 ms and C bytes a second. The factor is [our framing](pacing-a-trunk.md) of 300 B values. Finding that the cut has ended adds a round trip. The tests give each of three pairs of hosts its own link.

@@ -38,10 +38,16 @@ func Govern(most int) {
 	}
 	go func() {
 		var s scarcity
-		for at, used := time.Now(), workTime(); ; {
-			time.Sleep(g.nextWindow())
+		due := time.NewTimer(window)
+		for at, used := time.Now(), workTime(); ; due.Reset(g.nextWindow()) {
+			least := 0.0
+			select {
+			case <-due.C:
+			case <-behind:
+				least = fullLoad
+			}
 			now, nowUsed := time.Now(), workTime()
-			if g.note(float64(nowUsed-used) / float64(now.Sub(at))) {
+			if g.note(max(least, float64(nowUsed-used)/float64(now.Sub(at)))) {
 				use(g.threads)
 			}
 			at, used = now, nowUsed
@@ -50,6 +56,20 @@ func Govern(most int) {
 			}
 		}
 	}()
+}
+
+var behind = make(chan struct{})
+
+// Behind says that work is queueing for the process's one thread, if it has only one. That
+// brings in more at once. Its use of processors would show it only a window or two later,
+// and not at all while a virtual machine's host takes part of the thread's time.
+func Behind() {
+	if single.Load() {
+		select {
+		case behind <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // limit is what Govern was given, if it has been called.

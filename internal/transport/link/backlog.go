@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/threads"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -55,6 +56,9 @@ func (m *Mesh) BacklogTurn(work func()) {
 	began = time.Now()
 	b.poller.Await()
 	b.left = min(max(time.Since(began), minSlice), maxSlice)
+	if b.left >= crowdedSlice {
+		threads.Behind()
+	}
 }
 
 // restAfter returns how long the backlog leaves the node alone, after a turn that ran

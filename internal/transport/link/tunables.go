@@ -43,6 +43,8 @@ const (
 	backlogBytes, burstGap = 32 << 10, 2 * time.Millisecond
 	// A slice is as long as the other work took, so that neither starves.
 	minSlice, maxSlice = 500 * time.Microsecond, 8 * time.Millisecond
+	// If other work takes crowdedSlice between two slices, one thread is too few for both.
+	crowdedSlice = maxSlice / 2
 	// ordinaryOverrun is about what a step takes, and maxRest bounds what one stall costs.
 	ordinaryOverrun, maxRest = 2 * time.Millisecond, 50 * time.Millisecond
 	// maxBatchBytes bounds what a damaged length can make a reader allocate.
