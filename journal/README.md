@@ -79,6 +79,8 @@ Each entry records one decision, with the problem, the options with their number
 | [a-tail-for-the-journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
+| [one-record-and-one-merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
+| [a-ttl-change-that-finds-nothing](a-ttl-change-that-finds-nothing.md) | an `EXPIRE` of an evicted key, and a late extension | current |
 | [eviction](eviction.md) | what to evict | current, but [its tombstone loses to the value](evictions-that-travelled.md) |
 | [using-the-machine](using-the-machine.md) | the default memory limit, and the disk that a node needs | open |
 | [spilling](spilling.md) | writes that wait on disk | current |
@@ -229,7 +231,7 @@ Each entry records one decision, with the problem, the options with their number
 | [transactions-that-were-refused](transactions-that-were-refused.md) | expiries that do not fit in one atomic write | fixed |
 | [a-delete-that-was-refused-in-part](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
 | [a-late-value-that-erased-a-fill](a-late-value-that-erased-a-fill.md) | an atomic write that was finished late | open |
-| [a-copy-of-a-replaced-write](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | open |
+| [a-copy-of-a-replaced-write](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | fixed, up to a limit |
 | [a-dispute-that-an-extension-skipped](a-dispute-that-an-extension-skipped.md) | an old row from a commit record | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [an-atomic-write-that-inherited-a-dispute](an-atomic-write-that-inherited-a-dispute.md) | a load that replaced an atomic write | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [an-extension-that-disputed-a-sound-value](an-extension-that-disputed-a-sound-value.md) | a load that replaced a value with a sliding TTL | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
@@ -377,8 +379,8 @@ Each entry records one decision, with the problem, the options with their number
 | [one-connection-shut-the-gate](one-connection-shut-the-gate.md) | one backlog that passed for overload | fixed |
 | [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
 | [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
-| [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | fixed |
-| [expiries-that-evictions-hid](expiries-that-evictions-hid.md) | in a cut, across a pause, after a copy, and once nothing evicts | fixed |
+| [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | replaced by [a-ttl-change-that-finds-nothing](a-ttl-change-that-finds-nothing.md) |
+| [expiries-that-evictions-hid](expiries-that-evictions-hid.md) | in a cut, across a pause, after a copy, and once nothing evicts | replaced by [a-ttl-change-that-finds-nothing](a-ttl-change-that-finds-nothing.md) |
 | [a-late-copy-of-a-fill](a-late-copy-of-a-fill.md) | a resend that undid a change of TTL | open: a bulk fill's extension |
 | [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | open: heavy loss |
 | [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
