@@ -56,7 +56,7 @@ func TestARetirementWaitsForTheValueThatACopyBrought(t *testing.T) {
 	if applied == nil || applied.Outcome != wire.OK {
 		t.Fatalf("the answer is %+v", applied)
 	}
-	if shown, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.View{At: applied.Past}); shown.Version != value.Version {
+	if shown, _ := s.store.FindInMemory(keyspace.Hash(key), key, &mvcc.View{At: applied.Past}); shown.Version != value.Version {
 		t.Errorf("the record may be retired at %v, where the key has no value", applied.Past)
 	}
 }

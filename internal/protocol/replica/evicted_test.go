@@ -73,7 +73,7 @@ func TestAnEvictionTakesNoValueFromAnotherReplica(t *testing.T) {
 				}
 				for range 2 {
 					key := entry().Key
-					if shown, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.View{At: stamp.Vector{start + ms, start + ms}}); !mvcc.Live(&shown, start) {
+					if shown, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.View{At: stamp.Vector{start + ms, start + ms}}); !mvcc.Live(&shown, start) {
 						t.Errorf("a replica that has the value %s finds %+v after a copy with scope %d", name, shown, scope)
 					}
 					settleAll(s)

@@ -88,6 +88,6 @@ func settleEach(s *Replica, entries ...*mvcc.Entry) mvcc.Record {
 		settleAll(s)
 	}
 	key := []byte("fare")
-	got, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	got, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
 	return got
 }

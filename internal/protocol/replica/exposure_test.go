@@ -37,7 +37,7 @@ func showEntry(s *Replica, e *mvcc.Entry, req *wire.Request) *Reading {
 	rd := new(Reading)
 	s.reads.standingFor(req, &rd.standing)
 	rd.standing.Watermark.Merge(&req.Cut)
-	rd.Open(&rd.standing, oneEntry{&s.held, e}, (*owner)(&s.reads), req)
+	rd.Open(&rd.standing, oneEntry{s.store, e}, (*owner)(&s.reads), req)
 	rd.Show(e.Hash, e.Key)
 	return rd
 }

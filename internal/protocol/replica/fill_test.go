@@ -52,7 +52,7 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 				s.intake.admit(fill)
 			}
 			settle(s, stamp.Vector{start, start})
-			if shown, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
+			if shown, _ := s.store.FindInMemory(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
 				t.Errorf("a fill %s, with scope %d: a read finds %+v", name, scope, shown)
 			}
 		}

@@ -120,7 +120,7 @@ func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 		replay(t, s, metaAt(0, 0))
 		replay(t, s, write)
 		replay(t, s, meta)
-		if shown, _ := s.store.Find(fill.Hash, fill.Key, &mvcc.Everything); shown.Flags != mvcc.Filled {
+		if shown, _ := s.store.FindInMemory(fill.Hash, fill.Key, &mvcc.Everything); shown.Flags != mvcc.Filled {
 			t.Errorf("with foresight %v, a read finds %+v", foresee, shown)
 		}
 	}

@@ -25,7 +25,7 @@ func (s *versions) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *w
 		if keyspace.Reserved(key) {
 			return
 		}
-		record, _ := s.held.Find(hash, key, view)
+		record, _ := s.store.Find(hash, key, view)
 		// A commit record may set or delete a key that is marked.
 		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
@@ -36,7 +36,7 @@ func (s *versions) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *w
 		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), bytes.Clone(key)) }) // finding it may replace its record
 	}
 	first, last := table.FirstHash(cursor), table.FirstHash(end)-1 // the last step ends at zero
-	if s.spilled.MayShow(&view.At) {
+	if s.store.SpillMayShow(view) {
 		for _, key := range s.spilled.Keys(first, last) {
 			add(keyspace.Hash(key), key)
 		}
@@ -61,7 +61,7 @@ func (s *versions) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Rep
 			continue
 		}
 		key := mark.CommitKey()
-		if record, _ := s.store.Find(keyspace.Hash(key), key, view); record.Flags&mvcc.Dead == 0 {
+		if record, _ := s.store.FindInMemory(keyspace.Hash(key), key, view); record.Flags&mvcc.Dead == 0 {
 			reply.Safe = max(reply.Safe, at, mark.Version.Time)
 		}
 	}

@@ -19,7 +19,7 @@ var LeaseKey = []byte(keyspace.ReservedPrefix + "retain")
 
 // leased reports whether the lease runs until a time.
 func (s *versions) leased(at stamp.Time) bool {
-	lease, _ := s.store.Find(keyspace.Hash(LeaseKey), LeaseKey, &mvcc.Everything)
+	lease, _ := s.store.FindInMemory(keyspace.Hash(LeaseKey), LeaseKey, &mvcc.Everything)
 	return lease.Version.Time != 0 && at <= lease.Version.Time+s.env.Tuning.Grace
 }
 

@@ -34,9 +34,9 @@ func (s *versions) mayRepeat(req *wire.Request, target stamp.Version) (ok, repla
 		return true, false // whatever has replaced it has not settled here
 	}
 	hash := keyspace.Hash(key)
-	top, _ := s.held.Find(hash, key, &mvcc.Everything)
+	top, _ := s.store.Find(hash, key, &mvcc.Everything)
 	if top.Version.Less(target) && s.store.RecallAbove(hash, key, target) {
-		top, _ = s.held.Find(hash, key, &mvcc.Everything)
+		top, _ = s.store.Find(hash, key, &mvcc.Everything)
 	}
 	if target.Less(top.Version) {
 		replaced = s.tooOld(top.Version.Time)
@@ -55,7 +55,7 @@ func (s *versions) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 	record, e := s.findAsRead(req)
 	if record.Version.Less(req.Record.Version) {
 		// The read found it in a commit record, and it may have been applied since.
-		record, e = s.held.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
+		record, e = s.store.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
 	}
 	if record.Version != req.Record.Version || record.Flags&mvcc.Dead != 0 {
 		return mvcc.Record{}, false
@@ -70,5 +70,5 @@ func (s *versions) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 func (s *versions) findAsRead(req *wire.Request) (mvcc.Record, *mvcc.Entry) {
 	view := mvcc.View{At: req.Cut}
 	view.At.Merge(&s.store.Horizon)
-	return s.held.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &view)
+	return s.store.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &view)
 }

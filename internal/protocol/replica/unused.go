@@ -14,7 +14,7 @@ import (
 // takesOldRow reports whether a file's row gets a ticket, as it does if its key has no history.
 // A row may also replace a fill whose revision proves that to be older.
 func (s *versions) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, reply *wire.Reply, miss *mvcc.Miss) bool {
-	shown, _ := s.store.Find(hash, req.Keys[0], view)
+	shown, _ := s.store.FindInMemory(hash, req.Keys[0], view)
 	switch {
 	case len(reply.Marks) > 0:
 		return false

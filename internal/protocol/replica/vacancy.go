@@ -140,7 +140,7 @@ func (s *vacancy) meetKey(key []byte, r *mvcc.Record, stored bool) {
 	}
 	if stored {
 		hash := keyspace.Hash(key)
-		top, _ := s.store.Find(hash, key, &mvcc.Everything)
+		top, _ := s.store.FindInMemory(hash, key, &mvcc.Everything)
 		if !mvcc.Live(&top, s.env.Now) && s.store.CountMarks(hash, key, top.Version) == 0 {
 			s.lapsed = max(s.lapsed, mvcc.Lapse(&top), 1)
 			return

@@ -20,7 +20,7 @@ type versions struct {
 // deletesValue reports whether req deletes a key that is stored, which always works.
 func (s *versions) deletesValue(req *wire.Request) bool {
 	key := req.Keys[0]
-	held, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	held, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
 	return req.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
 }
 
@@ -71,7 +71,7 @@ func (s *versions) lostFill(req *wire.Request) mvcc.Record {
 // isReplaced reports whether a key has had a write of a later time than a version. A fill
 // stands for the one that its miss saw, unless the version is so old that it may have seen none.
 func (s *versions) isReplaced(key []byte, version stamp.Version) bool {
-	top, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
 	return version.Time < top.Version.Time && (top.Flags&mvcc.Filled == 0 || !s.tooOld(version.Time))
 }
 
@@ -84,7 +84,7 @@ func (s *versions) tooOld(born stamp.Time) bool {
 // mayDelete reports whether key has a value, or else takes its tombstone out of the
 // allowance for absent keys.
 func (s *versions) mayDelete(key []byte) bool {
-	record, _ := s.held.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	record, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
 	if record.Flags&mvcc.Dead == 0 || keyspace.Reserved(key) {
 		return true
 	}

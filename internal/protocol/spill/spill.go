@@ -119,17 +119,17 @@ func sameWrite(a, b *mvcc.Entry) bool {
 		bytes.Equal(a.History, b.History) && bytes.Equal(a.Key, b.Key)
 }
 
+// ShowsFrom returns, for each origin, a time that a view needs to admit any of its entries.
+func (s *Store) ShowsFrom() (times stamp.Vector) {
+	for r, q := range &s.queues {
+		times[r] = q.low()
+	}
+	return times
+}
+
 // MayShow reports whether a view could admit any entry.
 func (s *Store) MayShow(view *stamp.Vector) bool {
-	if s.Empty() {
-		return false
-	}
-	for r, q := range &s.queues {
-		if view[r] >= q.low() {
-			return true
-		}
-	}
-	return false
+	return (&mvcc.View{At: *view}).Reaches(s.ShowsFrom())
 }
 
 // Best returns the highest entry of key that view admits, if that beats floor.
@@ -152,18 +152,6 @@ func (s *Store) Best(hash uint64, key []byte, view *stamp.Vector, floor stamp.Ve
 		}
 	}
 	return best
-}
-
-// KeepHidden lowers until, but not below view, so that no view up to it admits an
-// entry that view does not.
-func (s *Store) KeepHidden(view, until *stamp.Vector) {
-	if s.MayShow(view) {
-		until.Limit(view)
-		return
-	}
-	for r := 0; r < len(s.queues) && !s.Empty(); r++ {
-		until[r] = min(until[r], s.queues[r].low()-1)
-	}
 }
 
 // Pop takes out the oldest entry of some origin, if horizon covers it. Origins take

@@ -59,10 +59,12 @@ func (m *model) read() {
 	key, view := m.key(), m.vector(300)
 	var want, got stamp.Version
 	until := stamp.Vector{1: m.now, 2: m.now}
-	m.store.KeepHidden(&view, &until)
+	front := mvcc.New(nil)
+	front.Spill = &m.store
+	front.KeepHidden(keyspace.Hash(key), key, &mvcc.Record{}, &mvcc.View{At: view}, &until)
 	for _, e := range m.held {
 		shown := e.From <= view[e.Origin] && view.Covers(&e.Deps)
-		if !shown && e.From <= until[e.Origin] && until.Covers(&e.Deps) || shown && !m.store.MayShow(&view) {
+		if !shown && e.From <= until[e.Origin] && until.Covers(&e.Deps) || shown && !front.SpillMayShow(&mvcc.View{At: view}) {
 			m.t.Fatalf("the view %v, good until %v, is wrong about %+v", view, until, Due(e))
 		}
 		if shown && bytes.Equal(e.Key, key) && want.Less(e.Version) {

@@ -10,7 +10,7 @@
 //   - A record, its kinds and their one order: record, entry.
 //   - Its history, and the merge: history, historyformat, join, shortcuts; released for old data.
 //   - The parts of a history: writes, dots, revision, rows, marks.
-//   - A read: store, lookup, changes. Archived looks on disk.
+//   - A read: store, lookup, changes. Spill and archived look on disk.
 //   - Unsettled entries: chain, chains, queue, newcomers, walk, stuck. Put and early settle them.
 //   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps. Changes of TTL: retime.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.

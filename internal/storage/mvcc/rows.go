@@ -107,7 +107,7 @@ type Clash struct {
 
 // ClashOf returns the clash, if that is why the view shows no value of key.
 func (s *Store) ClashOf(hash uint64, key []byte, view *View) (clash Clash) {
-	shown, _ := s.Find(hash, key, view)
+	shown, _ := s.FindInMemory(hash, key, view)
 	if shown.Flags != Dead|Filled {
 		return clash
 	}
