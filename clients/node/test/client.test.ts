@@ -6,7 +6,7 @@ import { setImmediate as later, setTimeout as sleep } from "node:timers/promises
 import { inspect } from "node:util";
 import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
 import { Client, HEADER, middleware, Session, sessionFetch, spans } from "../src/index.js";
-import type { Backend } from "../src/region.js";
+import { type Backend, Region } from "../src/region.js";
 import { relayTo } from "./relay.js";
 import { inSession, serve } from "./serve.js";
 import { neverGiveUp, neverHedge } from "./timers.js";
@@ -268,4 +268,14 @@ test("a merge counts against its call's timeout", async (t) => {
   assert.deepEqual(deadlines, { "WP.MERGE": 2000 });
   await pass(1);
   assert.deepEqual(deadlines, { "WP.MERGE": 2000, "WP.GET": 2000 });
+});
+
+test("a call whose merge is never answered gets UNAVAILABLE", async (t) => {
+  // These stand aside and are never answered, so the connection does not fall silent.
+  const addr = await relayTo(t, setup.west, (name) => (["WP.MERGE", "WP.GET"].includes(name) ? "+LATER\r\n" : undefined));
+  const client = await Client.connect({ addrs: [addr], timeoutMs: 60_000 });
+  t.after(() => client.close());
+  t.mock.method(Region.prototype, "deadline", () => performance.now() + 100);
+  const branches = Session.import(Array.from({ length: 9 }, (_, i) => `branch${i}`).join("."));
+  await assert.rejects(client.using(branches).get("k"), { code: "UNAVAILABLE" });
 });
