@@ -283,7 +283,9 @@ Each entry records one decision, with the problem, the options with their number
 | [an-export-beside-evictions](an-export-beside-evictions.md) | a backup without keys that one replica had evicted | fixed |
 | [a-lease-at-old-addresses](a-lease-at-old-addresses.md) | a fill that outlasted its first nodes | fixed |
 | [a-restore-needs-more-memory](a-restore-needs-more-memory.md) | a backup that does not fit where it came from | open |
-| [an-export-through-a-node-that-lags](an-export-through-a-node-that-lags.md) | a backup without another region's last writes | fixed, but for forwarded reads |
+| [an-export-through-a-node-that-lags](an-export-through-a-node-that-lags.md) | a backup without another region's last writes | replaced by the next |
+| [one-token-for-an-export](one-token-for-an-export.md) | a backup that is whole as of its start | current |
+| [benchmarks-that-overlap](benchmarks-that-overlap.md) | right answers that were counted as wrong | fixed |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
 | [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |
 | [export-by-an-old-map](export-by-an-old-map.md) | a scope that was left out | fixed |
@@ -296,7 +298,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-fill-in-a-region-that-evicts](a-fill-in-a-region-that-evicts.md) | rows over values that other replicas had kept | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [a-fresh-import-over-evicted-values](a-fresh-import-over-evicted-values.md) | the same, by an import with no flag | fixed |
 | [an-import-beside-a-parted-scope](an-import-beside-a-parted-scope.md) | expired keys that came back | fixed |
-| [an-export-through-a-stalling-node](an-export-through-a-stalling-node.md) | evicted keys left out, and silent HTTP ports | open |
+| [an-export-through-a-stalling-node](an-export-through-a-stalling-node.md) | evicted keys left out, and silent HTTP ports | fixed by [one-token-for-an-export](one-token-for-an-export.md) |
 
 ## Bugs in clients and middleware
 
