@@ -16,6 +16,8 @@ func (rd *Reading) dependOnKey(hash uint64, key []byte) {
 	record, reply := &rd.key.Record, &rd.Reply
 	if rd.key.Entry != nil {
 		rd.showEntry(rd.key.Entry)
+	} else if mayLoseToItsPast(record) && !rd.holds(rd.keys.Settled()) {
+		rd.early = rd.awaits(new(rd.keys.SettledPast(hash, record))) || rd.early
 	}
 	if record.Flags == mvcc.Dead|mvcc.Filled { // a fill's rival may have settled, or may be an entry
 		reply.Past.Merge(rd.keys.Settled())
@@ -48,12 +50,42 @@ func (rd *Reading) dependOnSettled(hash uint64, key []byte, record *mvcc.Record)
 
 // showEntry notes what follows from showing e.
 func (rd *Reading) showEntry(e *mvcc.Entry) {
-	if rd.onlyGuessCovers(e) {
+	if mayLoseToItsPast(&e.Record) && rd.awaits(&e.Deps) || rd.onlyGuessCovers(e) {
 		rd.early = true
 		return
 	}
 	rd.expose(e)
 	rd.early = !rd.dependOn(e) || rd.early
+}
+
+// mayLoseToItsPast reports whether a write that r depends on may beat it. The floor can be ahead of
+// one replica, which may then show a write and lack its past. That is harmless for a plain value,
+// which beats its past. But a message's delete or hint, and a fill, are logged even if they lose.
+func mayLoseToItsPast(r *mvcc.Record) bool {
+	return r.Flags != 0 && r.Version != (stamp.Version{}) || mvcc.IsHint(r)
+}
+
+// holds reports whether the view shows every write in past, or a higher version of its key.
+func (rd *Reading) holds(past *stamp.Vector) bool {
+	st := rd.st
+	if st.Gap.Entered(past) && (!rd.View.At.Covers(&st.Gap.High) || !st.Watermark.Covers(&st.Gap.High)) {
+		return false
+	}
+	return st.Watermark.Covers(past)
+}
+
+// awaits adds past to what the read needs, unless the replica holds it.
+func (rd *Reading) awaits(past *stamp.Vector) bool {
+	if rd.holds(past) {
+		return false
+	}
+	// A message's write read its key first, so some replica has what beat it.
+	held := *past
+	for r := range topology.RegionsIn(rd.owner.Foremost()) {
+		held[r] = min(held[r], rd.st.Watermark[r])
+	}
+	rd.Need.Merge(&held)
+	return !rd.holds(&held)
 }
 
 // onlyGuessCovers reports whether a far snapshot would take on a time of its own region that no floor here
