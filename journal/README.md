@@ -68,6 +68,7 @@ Each entry records one decision, with the problem, the options with their number
 | [streams-by-marks](streams-by-marks.md) | carrying a stream's session without trailers | current |
 | [handles-in-nodejs](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
 | [python-never-guesses](python-never-guesses.md) | sessions in generators, and Django's logout | current |
+| [finding-a-dropped-token](finding-a-dropped-token.md) | rollouts, clients' names, `WP.TOKEN` and a store for express-session | current |
 | [python-threads-beside-far-calls](python-threads-beside-far-calls.md) | a profile, and three trials that were not kept | open |
 
 ## Storage and memory

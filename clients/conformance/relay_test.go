@@ -85,7 +85,7 @@ func (r *relay) answer(words []string, pass func() []byte) []byte {
 	switch words[0] {
 	case "CLUSTER":
 		return r.slots()
-	case "PING", "WP.UNORDERED", "WP.WAITS", "WP.READY":
+	case "PING", "CLIENT", "WP.UNORDERED", "WP.WAITS", "WP.READY":
 		return pass()
 	}
 	r.mu.Lock()

@@ -36,6 +36,9 @@ type Meter struct {
 	tokens   tokenSizes
 	traffic  traffic
 	skip     int // keys until the next sample
+	// starts counts sessions for the name that the client last had.
+	client string
+	starts *starts
 }
 
 // Meter returns a Meter for a new connection.

@@ -55,6 +55,7 @@ type Observer struct {
 	registry *prometheus.Registry
 	refusals *prometheus.CounterVec
 	hot      hotKeys
+	starters starters
 	page     page
 	recent   atomic.Pointer[survey.Recent]
 

@@ -77,7 +77,7 @@ func (m *Meter) Lookups(keys, found int) {
 func (o *Observer) Traffic() survey.Traffic {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	total := survey.Traffic{Hits: o.closedTraffic.Hits, Misses: o.closedTraffic.Misses}
+	total := survey.Traffic{Hits: o.closedTraffic.Hits, Misses: o.closedTraffic.Misses, Sessions: o.starters.read()}
 	for name, latency := range o.closedTraffic.Commands {
 		addLatency(&total, name, latency)
 	}
@@ -94,6 +94,7 @@ func (s sink) traffic(report *survey.Report) {
 	s.counter("keyspace_hits", "Keys that were read and had a value.", report.Traffic.Hits)
 	s.counter("keyspace_misses", "Keys that were read and had none.", report.Traffic.Misses)
 	s.counter("expired_keys", "Values freed because their TTL had ended.", report.Expirations)
+	s.sessions(report)
 	for name, latency := range report.Traffic.Commands {
 		total, buckets := cumulate(latency.Counts[:], func(i int) float64 { return survey.LatencyBound(i).Seconds() })
 		s <- prometheus.MustNewConstHistogram(commandDuration, total, latency.Sum.Seconds(), buckets, name)

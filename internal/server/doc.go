@@ -14,7 +14,7 @@
 // Start at conn.handle, which takes the socket's input, and the table in commands.go.
 //
 //	WP.* commands            causal, localread, atomic, fill, ticket, messageid
-//	plain commands           plain, expire, multi, scan; held, heldreads and heldwrites for runs
+//	plain commands           plain, plaintoken, expire, multi, scan; held, heldreads and heldwrites for runs
 //	commands without keys    handshake, cluster, info, describe, slowlog
 //	to the host and back     request, submit, deliver
 //	who may do what          access

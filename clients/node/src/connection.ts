@@ -1,4 +1,4 @@
-import { connect, isIP, type Socket } from "node:net";
+import { connect, isIP, type LookupFunction, type Socket } from "node:net";
 import { type ConnectionOptions, connect as connectSecurely } from "node:tls";
 import { delayUntil } from "./clock.js";
 import { WaypointError } from "./errors.js";
@@ -22,6 +22,7 @@ export interface Endpoint {
   port: number;
   tls?: ConnectionOptions;
   greeting: Argument[][];
+  lookup: LookupFunction;
   health: Health;
 }
 
@@ -77,8 +78,8 @@ export class Connection {
 
   /** @param bulk Keeps its round trips, which large values stretch, out of the server's. */
   constructor(private readonly endpoint: Endpoint, private readonly bulk: boolean) {
-    const { host, port, tls, greeting } = endpoint;
-    this.#socket = (tls ? connectSecurely({ host, port, servername: isIP(host) ? undefined : host, ...tls }) : connect(port, host))
+    const { host, port, tls, greeting, lookup } = endpoint;
+    this.#socket = (tls ? connectSecurely({ host, port, lookup, servername: isIP(host) ? undefined : host, ...tls }) : connect({ host, port, lookup }))
       .setNoDelay()
       .once(tls ? "secureConnect" : "connect", () => this.#opened())
       .on("data", (data: Buffer) => this.#received(data))

@@ -7,5 +7,6 @@ export { MESSAGE_HEADER, MessageId, messageHeaders } from "./message.js";
 export { middleware, type MiddlewareOptions, sessionOf } from "./middleware.js";
 export { requestHeaders } from "./outgoing.js";
 export { HEADER, type MessageHeaders, Session } from "./session.js";
+export { expressSessions, type StoreOptions } from "./store.js";
 export { type Call, spans, type Tracer } from "./trace.js";
 export type { Warmed, WarmLoader, WarmOptions } from "./warm.js";

@@ -11,7 +11,7 @@ import { nameOf, SENDER_HEADER, watchRequests } from "./outgoing.js";
 import { answerWithToken } from "./response.js";
 import { ambientEnabled, enter, type Scope } from "./scope.js";
 import { HEADER, Session } from "./session.js";
-import { COPY_MARK, isWhole, withoutCopyMarks } from "./token.js";
+import { COPY_MARK, EVERYWHERE, isWhole, withoutCopyMarks } from "./token.js";
 import { switchWithToken } from "./upgrade.js";
 
 declare module "http" {
@@ -26,6 +26,17 @@ export interface MiddlewareOptions {
   cache?: Handle;
   /** Says which requests may come without a token. Those continue the session in their cookies, or start a new one. */
   isEntryPoint?: (request: IncomingMessage) => boolean;
+  /**
+   * Says which requests come from callers that keep no cookies, but may know of recent writes. With no token, such a request
+   * sees every write acknowledged so far. Its first cache call takes a round trip to the furthest region, and fails while
+   * any is cut off.
+   */
+  isWebhook?: (request: IncomingMessage) => boolean;
+  /**
+   * Treats as a webhook every request that would be refused for having no token. It is off because it hides a dropped token
+   * behind that cost. Turn it on while callers are being upgraded. See journal/finding-a-dropped-token.md.
+   */
+  allowTokenless?: boolean;
   /** False for a site that must set no cookies. A browser's request may then miss what its last one wrote. */
   cookies?: boolean;
   /** A domain such as "example.com", whose hosts all get a browser's token. By default only this host does. */
@@ -50,7 +61,7 @@ const tokenless = new WeakSet<IncomingMessage>();
  * that the session did before the bytes that it has read were written, also in a stream.
  * A request with a damaged token, or with none unless it is an entry point, gets 400 Bad Request.
  */
-export function middleware({ cache, isEntryPoint, cookies = true, cookieDomain }: MiddlewareOptions = {}): Middleware {
+export function middleware({ cache, isEntryPoint, isWebhook, allowTokenless, cookies = true, cookieDomain }: MiddlewareOptions = {}): Middleware {
   checkDomain(cookieDomain);
   watchRequests();
 
@@ -60,10 +71,13 @@ export function middleware({ cache, isEntryPoint, cookies = true, cookieDomain }
     const { session } = scope;
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
     if (token !== undefined && !isWhole(token)) throw new WaypointError("BADTOKEN", "the token is empty, damaged or cut short");
-    if (token !== undefined || !isEntryPoint?.(request)) session.merge(scopes.has(request) ? token && withoutCopyMarks(token) : token);
+    const entry = token === undefined && isEntryPoint?.(request);
+    const fresh = token === undefined && (isWebhook?.(request) || (allowTokenless && !entry));
+    if (fresh) session.merge(EVERYWHERE);
+    else if (!entry) session.merge(scopes.has(request) ? token && withoutCopyMarks(token) : token);
     if (cache) request.cache = cache.using(session);
     if (scopes.has(request)) return scope;
-    const browser = cookies && token === undefined ? new Browser(session, request, cookieDomain) : undefined;
+    const browser = cookies && entry && !fresh ? new Browser(session, request, cookieDomain) : undefined;
     scopes.set(request, scope);
     if (token === undefined) tokenless.add(request);
     else session.follow(token, () => mayBringMore(request));

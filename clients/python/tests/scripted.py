@@ -41,6 +41,7 @@ class Node(socketserver.ThreadingTCPServer):
         self.answers: dict[str, Answer] = {
             "PING": lambda: Status(b"PONG"),
             "WP.UNORDERED": lambda: Status(b"OK"),
+            "CLIENT": lambda *_: Status(b"OK"),
             "CLUSTER": lambda _: [],
             "TIME": lambda: [b"%d" % part for part in divmod(time.time_ns() // 1000, 10**6)],
             **answers,

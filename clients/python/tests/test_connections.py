@@ -5,6 +5,7 @@ import gc
 import os
 import socket
 import ssl
+import threading
 import time
 import weakref
 from contextlib import closing
@@ -175,3 +176,34 @@ def test_silence_adds_up_over_callers_who_leave(monkeypatch: pytest.MonkeyPatch)
         connection.look(now)
         connection.waiting.difference_update(attempts)
     assert connection.silent
+
+
+@pytest.mark.parametrize("slow", [False, True])
+def test_async_client_outlasts_a_silent_address_and_a_slow_lookup(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, slow: bool
+) -> None:
+    """If the name server is slow, its only answer comes after the first call has given up."""
+
+    def look_up(host: str, *rest: Any) -> Any:
+        if host != "cache.test":
+            return resolve(host, *rest)
+        if slow:
+            answers.acquire()
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", address) for address in addresses]
+
+    async def read() -> bytes | None:
+        async with AsyncClient(["cache.test:1"], timeout=60) as cache:
+            if slow:
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(cache.get("never set"), 0.2)
+                answers.release()
+            return await cache.get("never set")
+
+    resolve, answers = socket.getaddrinfo, threading.Semaphore(0)
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        addresses = [silent.getsockname(), ("127.0.0.1", int(cluster.addrs[0].split(":")[1]))]
+        try:
+            assert asyncio.run(read()) is None
+        finally:
+            answers.release(100)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync"
@@ -48,8 +49,19 @@ type Survey struct {
 	Silent map[topology.NodeID]error
 }
 
+// patient bounds a request, but for the lookup of its host. The resolver bounds that, and a slow
+// name server is no fault of the node's.
+func patient(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { timer.Stop() },
+		DNSDone:  func(httptrace.DNSDoneInfo) { timer.Reset(patience) },
+	}), func() { timer.Stop(); cancel(nil) }
+}
+
 func (a Asker) get(ctx context.Context, addr, path string, into any) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := patient(ctx)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: a.Scheme, Host: addr}).String()+path, nil)
 	if err != nil {

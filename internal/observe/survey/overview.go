@@ -20,9 +20,10 @@ type Overview struct {
 	// Problems has likely causes before their effects.
 	Problems []Problem `json:"problems"`
 	// Losses are in the past, and so are not Problems. The latest is first.
-	Losses       []Loss   `json:"losses"`
-	HotKeys      []HotKey `json:"hot_keys"`
-	LargestToken int      `json:"largest_token_bytes"`
+	Losses       []Loss    `json:"losses"`
+	HotKeys      []HotKey  `json:"hot_keys"`
+	LargestToken int       `json:"largest_token_bytes"`
+	Starters     []Starter `json:"sessions"`
 }
 
 // Region is one region's part of an Overview.
@@ -119,7 +120,7 @@ func (s *Survey) name(id topology.NodeID) string {
 
 // Overview sums the survey up.
 func (s *Survey) Overview() *Overview {
-	o := &Overview{Cluster: s.Map.Cluster, Shards: s.Map.Shards, Losses: s.losses()}
+	o := &Overview{Cluster: s.Map.Cluster, Shards: s.Map.Shards, Losses: s.losses(), Starters: s.starters()}
 	for r, region := range s.regions() {
 		o.Regions = append(o.Regions, s.region(r, region))
 	}

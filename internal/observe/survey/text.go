@@ -75,6 +75,9 @@ func (o *Overview) Text(all bool) string {
 	if len(o.HotKeys) > 0 {
 		fmt.Fprintf(&b, "\nHottest key: %s, %.0f a second\n", o.HotKeys[0].Key, o.HotKeys[0].PerSecond)
 	}
+	if len(o.Starters) > 0 {
+		fmt.Fprintf(&b, "\n%s\n", startersLine(o.Starters, all))
+	}
 	const fewLosses = 2
 	for i, loss := range o.Losses {
 		if i == fewLosses && !all {

@@ -12,6 +12,8 @@ type Traffic struct {
 	Misses uint64 `json:"misses"`
 	// Commands is by name, in lower case.
 	Commands map[string]*Latency `json:"commands"`
+	// Sessions is by the name of the client.
+	Sessions map[string]Sessions `json:"sessions,omitempty"`
 }
 
 // Total adds up all the commands.

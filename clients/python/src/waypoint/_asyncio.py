@@ -3,14 +3,18 @@
 import asyncio
 import math
 import os
+import ssl
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from contextvars import Context
 from functools import partial
 from typing import cast
 
 from ._connection import Attempt, Connection, step
 from ._io import Endpoint, Pool
+from ._resolver import Lookup, Resolver
 from ._shape import Command
 
 _Lane = tuple[asyncio.AbstractEventLoop, bool]  # the second says whether it is for bulk
@@ -24,7 +28,9 @@ _TIMER_LOST_AFTER = 1.0  # an exception may also end a timer's callback before i
 class _Connection(Connection, asyncio.BufferedProtocol):
     """A task holds it open. `asyncio.run` cancels that as it ends, so no connection outlives its loop."""
 
-    def __init__(self, endpoint: Endpoint, on_close: Callable[["_Connection"], None]) -> None:
+    def __init__(
+        self, endpoint: Endpoint, lookup: Lookup, turn: int, on_close: Callable[["_Connection"], None]
+    ) -> None:
         self.loop, self._on_close = asyncio.get_running_loop(), on_close
         self._transport: asyncio.Transport | None = None
         self._unsent: list[bytes] = []
@@ -32,12 +38,28 @@ class _Connection(Connection, asyncio.BufferedProtocol):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         super().__init__(endpoint.health, endpoint.greeting)
-        self._task = self.loop.create_task(self._hold(endpoint), context=Context())
+        self._task = self.loop.create_task(self._hold(endpoint, lookup, turn), context=Context())
         self._task.add_done_callback(lambda _: self.close())
 
-    async def _hold(self, endpoint: Endpoint) -> None:
+    async def _dial(self, endpoint: Endpoint, lookup: Lookup, turn: int) -> None:
+        if not lookup.done():
+            found = asyncio.Event()
+            lookup.when_done(partial(_wake, self.loop, found))
+            await found.wait()
+        hosts = deque(address[:2] for *_, address in lookup.result())
+        hosts.rotate(-turn)
+        name = endpoint.host if endpoint.tls else None
+        while hosts and not self._transport:
+            host, port = hosts.popleft()
+            try:
+                await self.loop.create_connection(lambda: self, host, port, ssl=endpoint.tls, server_hostname=name)
+            except OSError as error:
+                if not hosts or isinstance(error, ssl.SSLError):
+                    raise
+
+    async def _hold(self, endpoint: Endpoint, lookup: Lookup, turn: int) -> None:
         try:
-            await self.loop.create_connection(lambda: self, endpoint.host, endpoint.port, ssl=endpoint.tls)
+            await self._dial(endpoint, lookup, turn)
             await self.loop.create_future()
         except (OSError, UnicodeError) as error:  # the second is for a malformed host name
             self.broke(error)
@@ -104,9 +126,16 @@ class _Connection(Connection, asyncio.BufferedProtocol):
                 self._transport.abort()  # an orderly close would wait for a silent server
 
 
+def _wake(loop: asyncio.AbstractEventLoop, event: asyncio.Event) -> None:
+    with suppress(RuntimeError):  # the loop has closed
+        loop.call_soon_threadsafe(event.set)
+
+
 class _Pool:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
+        self._resolver = Resolver(endpoint.host, endpoint.port)
+        self._turn = 0  # which of a name's addresses is dialled first, since a silent one never refuses
         self._lanes: dict[_Lane, _Connection] = {}
         self._closed = False
 
@@ -116,7 +145,12 @@ class _Pool:
         if not connection or connection.silent or not connection.sound:
             self._drop(lambda other: other is connection or other.loop.is_closed())
             self._endpoint.health.dialled()
-            connection = self._lanes[lane] = _Connection(self._endpoint, partial(self._forget, lane))
+            failed = self._endpoint.health.failure is not None
+            self._turn += failed
+            lookup = self._resolver.look_up(moved=failed)
+            connection = self._lanes[lane] = _Connection(
+                self._endpoint, lookup, self._turn, partial(self._forget, lane)
+            )
         attempts = connection.send(commands, bulk)
         connection.watch()
         return attempts

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from contextlib import contextmanager
+from enum import Enum, auto
 from fnmatch import fnmatchcase
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -10,7 +11,7 @@ from . import _homes, _scope
 from ._commands import Commands
 from ._cookie import MAX_HEADER_CHARS, Browser
 from ._stream import Outlet, renewer
-from ._token import BROKEN, is_whole
+from ._token import ALL, BROKEN, is_whole
 from .errors import WaypointError
 from .session import HEADER, Session, token_in
 
@@ -32,7 +33,7 @@ class EntryPoints:
 
     def __init__(self, patterns: Iterable[str]) -> None:
         if isinstance(patterns, str):
-            raise WaypointError("INVALID", 'entry_points is a list, such as ["POST /search"]')
+            raise WaypointError("INVALID", 'entry_points and webhooks are lists, such as ["POST /search"]')
         self._patterns = [f"* {pattern}" if pattern.startswith(("/", "*")) else pattern for pattern in patterns]
 
     def match(self, method: str, path: str) -> bool:
@@ -41,26 +42,52 @@ class EntryPoints:
         return any(fnmatchcase(method, methods) and fnmatchcase(path, paths) for methods, _, paths in pairs)
 
 
-def is_inner_layer(token: str | None, entry_point: bool) -> bool:
+class Tokenless(Enum):
+    """What becomes of a request that has no token."""
+
+    REFUSED = auto()
+    BEGINS = auto()
+    """It starts a session, or continues that of its cookies."""
+    SYNCS = auto()
+    """It starts one that sees every write acknowledged so far."""
+
+
+class Admission:
+    """The options of middleware that say which requests may come without a token."""
+
+    def __init__(self, entry_points: Iterable[str], webhooks: Iterable[str], allow_tokenless: bool) -> None:
+        self._entry_points, self._webhooks = EntryPoints(entry_points), EntryPoints(webhooks)
+        self._otherwise = Tokenless.SYNCS if allow_tokenless else Tokenless.REFUSED
+
+    def of(self, method: str, path: str) -> Tokenless:
+        if self._webhooks.match(method, path):
+            return Tokenless.SYNCS
+        return Tokenless.BEGINS if self._entry_points.match(method, path) else self._otherwise
+
+
+def is_inner_layer(token: str | None, tokenless: Tokenless) -> bool:
     """Whether middleware further out has this request, and answers for it. It may still fail with NOTOKEN."""
     outer = _scope.current()
     if token != WITHHELD or outer is None or outer not in _sent_with:
         return False
-    _check_presence(_sent_with[outer], entry_point)
+    _admit(outer, _sent_with[outer], tokenless)
     return True
 
 
-def _check_presence(token: str | None, entry_point: bool) -> None:
-    if token is None and not entry_point:
+def _admit(session: Session, token: str | None, tokenless: Tokenless) -> None:
+    if token is None and tokenless is Tokenless.SYNCS:
+        session.merge(ALL)
+    if token is None and tokenless is Tokenless.REFUSED:
         raise WaypointError("NOTOKEN", f"the {HEADER} header is missing, and this is no entry point")
 
 
 class Exchange:
     """A request that is being served. It fails with NOTOKEN or BADTOKEN if the request is to be refused."""
 
-    def __init__(self, method: str, token: str | None, entry_point: bool, sender: str | None) -> None:
-        _check_presence(token, entry_point)
+    def __init__(self, method: str, token: str | None, tokenless: Tokenless, sender: str | None) -> None:
         self.session = Session()
+        _admit(self.session, token, tokenless)
+        self._may_be_browser = token is None and tokenless is Tokenless.BEGINS
         if token is not None:
             self.session.merge(token)
             if not is_whole(token):
@@ -75,7 +102,7 @@ class Exchange:
 
     def accept_cookies(self, cookies: str, site: str | None, domain: str) -> None:
         """Takes a caller that sent no token for a browser. It fails with BADTOKEN if the request is to be refused."""
-        if self._token is None:
+        if self._may_be_browser:
             self._browser = Browser(self.session, self._method, cookies, site, domain)
 
     async def response_headers(

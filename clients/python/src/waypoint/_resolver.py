@@ -1,4 +1,4 @@
-"""Looks a server's name up for Client, in a thread, since getaddrinfo has no timeout."""
+"""Looks a server's name up in a thread, since getaddrinfo has no timeout."""
 
 import ipaddress
 import os

@@ -1,7 +1,9 @@
 """One server: its address, its connections and its health."""
 
+import os
 import re
 import ssl
+import sys
 from dataclasses import dataclass, field
 
 from ._health import Health
@@ -14,6 +16,17 @@ class Credentials:
     username: str | None
     password: str | None = field(repr=False)
     tls: ssl.SSLContext | None
+    name: str | None = None
+
+
+def _name_of(given: str | None) -> str:
+    if given is None:
+        return re.sub(r"[^!-~]", "_", os.path.basename("".join(sys.argv[:1]))) or "python"
+    if not isinstance(given, str) or not re.fullmatch(r"[!-~]{1,1024}", given):
+        raise WaypointError(
+            "INVALID", f"the name is {given!r}; use up to 1024 printable ASCII characters, and no space"
+        )
+    return given
 
 
 @dataclass
@@ -32,7 +45,7 @@ class Server:
         parts = re.fullmatch(r"\[?([^/]+?)\]?:(\d{1,5})", addr)
         if not parts or int(parts[2]) > 65535:
             raise WaypointError("INVALID", f"the address {addr!r} is not host:port")
-        greeting: list[list[Word]] = [["WP.UNORDERED"]]
+        greeting: list[list[Word]] = [["WP.UNORDERED"], ["CLIENT", "SETNAME", _name_of(credentials.name)]]
         if credentials.password is not None:
             greeting.insert(0, ["AUTH", credentials.username or "default", credentials.password])
         if tells_waits:

@@ -12,7 +12,7 @@ from ._cookie import domain_attribute
 from ._http import (
     SENDER_HEADER,
     WITHHELD,
-    EntryPoints,
+    Admission,
     Exchange,
     content_length,
     is_event_stream,
@@ -39,6 +39,12 @@ class Middleware:
     The token leaves with the first chunk, or as an event stream or a WebSocket starts. The caller still sees the calls
     made after that. If the cache cannot arrange it, the rest of the body is withheld, and the server gets LATEWRITE.
 
+    `webhooks` are entry points whose callers keep no cookies, but may know of recent writes. With no token, such a
+    request sees every write acknowledged so far. Its first cache call takes a round trip to the furthest region, and
+    fails while any is cut off. `allow_tokenless` treats so every request that would be refused for having no token. It
+    is off because it hides a dropped token behind that cost. Turn it on while callers are being upgraded. See
+    journal/finding-a-dropped-token.md.
+
     `cookie_domain`, such as "example.com", shares the cookies between that domain's hosts.
     """
 
@@ -47,10 +53,12 @@ class Middleware:
         app: Application,
         entry_points: Iterable[str] = (),
         *,
+        webhooks: Iterable[str] = (),
+        allow_tokenless: bool = False,
         cookies: bool = True,
         cookie_domain: str | None = None,
     ) -> None:
-        self._app, self._entry_points, self._cookies = app, EntryPoints(entry_points), cookies
+        self._app, self._admission, self._cookies = app, Admission(entry_points, webhooks, allow_tokenless), cookies
         self._domain = domain_attribute(cookie_domain)
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
@@ -60,9 +68,9 @@ class Middleware:
         headers = _decode(scope["headers"])
         method, fields = scope.get("method", "GET"), {name.lower(): value for name, value in headers}
         token, sender = token_in(headers), fields.get(SENDER_HEADER)
-        entry_point = self._entry_points.match(method, scope["path"])
+        tokenless = self._admission.of(method, scope["path"])
         try:
-            exchange = None if is_inner_layer(token, entry_point) else Exchange(method, token, entry_point, sender)
+            exchange = None if is_inner_layer(token, tokenless) else Exchange(method, token, tokenless, sender)
             if exchange and self._cookies:
                 cookies = ";".join(copies_of("cookie", headers))
                 exchange.accept_cookies(cookies, fields.get("sec-fetch-site"), self._domain)

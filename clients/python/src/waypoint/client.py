@@ -33,6 +33,7 @@ class _Base:
         self,
         addrs: Sequence[str],
         *,
+        name: str | None = None,
         username: str | None = None,
         password: str | None = None,
         tls: ssl.SSLContext | None = None,
@@ -46,6 +47,8 @@ class _Base:
         Args:
             addrs: Servers as host:port, the nearest first. More of its region are learned from the cluster. Those of
                 other regions take only the calls that its region cannot serve.
+            name: The service's, in printable ASCII with no spaces. Metrics and `waypoint status` count the sessions
+                that each name starts, which shows who drops tokens. The default is the program's name.
             timeout: Bounds a call, retries included, in seconds.
             fallback_after: How long a read-through call waits for a silent cache before it turns to the database.
             trace: Told of each call as it ends. `waypoint.otel.spans` makes one for OpenTelemetry.
@@ -53,7 +56,7 @@ class _Base:
                 that such a session reaches. Without it, another cluster's token fails with BADTOKEN, since a service
                 that is pointed at the wrong cluster would read with no past.
         """
-        credentials, mark = Credentials(username, password, tls), OwnMark()
+        credentials, mark = Credentials(username, password, tls, name), OwnMark()
 
         def commands(io: IO) -> Commands:
             return Commands(

@@ -8,7 +8,7 @@ from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
 from . import _homes
 from ._cookie import domain_attribute
-from ._http import WITHHELD, EntryPoints, Exchange, content_length, is_inner_layer, plain_headers
+from ._http import WITHHELD, Admission, Exchange, content_length, is_inner_layer, plain_headers
 from ._io import finish
 from ._reset import Reset, reset_in_wsgi
 from ._stream import WatchedFile
@@ -29,6 +29,12 @@ class Middleware:
     The token leaves with the first chunk. The caller still sees the calls made after that. If the cache cannot arrange
     it, the rest of the body is withheld, and the server gets LATEWRITE.
 
+    `webhooks` are entry points whose callers keep no cookies, but may know of recent writes. With no token, such a
+    request sees every write acknowledged so far. Its first cache call takes a round trip to the furthest region, and
+    fails while any is cut off. `allow_tokenless` treats so every request that would be refused for having no token. It
+    is off because it hides a dropped token behind that cost. Turn it on while callers are being upgraded. See
+    journal/finding-a-dropped-token.md.
+
     `cookie_domain`, such as "example.com", shares the cookies between that domain's hosts.
     """
 
@@ -37,18 +43,20 @@ class Middleware:
         app: WSGIApplication,
         entry_points: Iterable[str] = (),
         *,
+        webhooks: Iterable[str] = (),
+        allow_tokenless: bool = False,
         cookies: bool = True,
         cookie_domain: str | None = None,
     ) -> None:
-        self._app, self._entry_points, self._cookies = app, EntryPoints(entry_points), cookies
+        self._app, self._admission, self._cookies = app, Admission(entry_points, webhooks, allow_tokenless), cookies
         self._domain = domain_attribute(cookie_domain)
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
         method, sender = environ["REQUEST_METHOD"], environ.get("HTTP_WAYPOINT_SENDER")
-        token, entry_point = environ.get(_ENVIRON_KEY), self._entry_points.match(method, path)
+        token, tokenless = environ.get(_ENVIRON_KEY), self._admission.of(method, path)
         try:
-            exchange = None if is_inner_layer(token, entry_point) else Exchange(method, token, entry_point, sender)
+            exchange = None if is_inner_layer(token, tokenless) else Exchange(method, token, tokenless, sender)
             if exchange and self._cookies:
                 site = environ.get("HTTP_SEC_FETCH_SITE")
                 exchange.accept_cookies(environ.get("HTTP_COOKIE", ""), site, self._domain)
