@@ -89,36 +89,30 @@ func (g *Gateway) whyAhead(t *token.Token) error {
 
 // admitWrite returns nil if a write may begin, or else what it is refused with
 // should its time run out first, or at once if that is final.
-func (g *Gateway) admitWrite(op *Op) (final bool, err error) {
-	t := &op.Token
+func (g *Gateway) admitWrite(w *write, large int64) (final bool, err error) {
+	t := &w.Token
 	past := t.Past()
 	if g.namesUnknownRegion(&past) {
 		return false, errNoRegion // it would never become visible
 	}
 	// The write's stamp will lie above the past, and later writes' above that.
-	version := t.Now
-	if op.Kind == Fill {
-		version = max(version, op.Ticket.latest())
-	}
-	if past.Max() > g.env.Present() || version > g.env.Now+idLead || g.awaitsClock(op) {
+	version := max(t.Now, w.Ticket.latest())
+	if past.Max() > g.env.Present() || version > g.env.Now+idLead || g.awaitsClock(w) {
 		// Admit and checkTicket bound the wait for the clock. A write without an ID gets no
 		// more time, since it would undo what its client writes after giving up.
-		if !op.lacksID() {
-			op.deadline = g.env.Mono + g.writeWait(op)
+		if !w.lacksID() {
+			w.deadline = g.env.Mono + g.writeWait(w.Op)
 		}
 		return false, errAhead
 	}
-	if g.isEarly(op) {
+	if g.isEarly(w.Op) {
 		return false, errEarly
 	}
-	if final, err := g.awaitArrival(op, &past); err != nil {
+	if final, err := g.awaitArrival(w.Op, &past); err != nil {
 		return final, err
 	}
-	if !g.admitLarge(op) {
+	if !g.admitLarge(w.Op, large) {
 		return false, errLargeWrites
-	}
-	if !g.takeTurn(op) {
-		return false, errNoTurn
 	}
 	return false, nil
 }
@@ -178,7 +172,7 @@ func (g *Gateway) noteWaiting(op *Op) {
 	if g.ops[op.slot] != op || op.waits || op.Far || g.waiting >= maxInFlight/2 || op.transferBytes() > lightBytes {
 		return
 	}
-	forToken := !op.started || !op.writes() && g.outruns(&op.Token)
+	forToken := !op.started || !op.is(writes) && g.outruns(&op.Token)
 	if forToken || slices.ContainsFunc(op.parts, g.lacksQuorum) {
 		op.waits = true
 		g.waiting++

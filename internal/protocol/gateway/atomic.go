@@ -35,18 +35,12 @@ var (
 // Change is one key's part of an atomic write.
 type Change = wire.Change
 
-// atomicWrite is what the steps write. It owns its bytes.
-type atomicWrite struct {
-	mark mvcc.Mark
-	// marking is the record that each key is marked with.
-	marking mvcc.Record
-	// commit is the record's value, or nil if that is lost or is to stay. Changes is what it holds.
-	commit  []byte
-	changes []Change
+// atomic takes the steps that a client waits for.
+type atomic struct {
+	write
+	*atomicWrite
 	// later has the marks that wait for a second round.
 	later []part
-	// packedCommit, unless nil, is written in place of commit. It may differ in a retry.
-	packedCommit []byte
 	// hasTurn says that the write counts among those under way; see turns.go.
 	hasTurn bool
 }
@@ -67,24 +61,24 @@ func lastChanges(changes []Change) []Change {
 	return last
 }
 
-// prepareAtomic checks an Atomic's changes, and takes its Keys and Value from them.
-func (op *Op) prepareAtomic() error {
-	if len(op.Changes) == 0 || len(op.Changes) > keyspace.MaxKeysPerGet {
+// check also takes the Op's Keys from its changes.
+func (c *atomic) check(g *Gateway) error {
+	if len(c.Changes) == 0 || len(c.Changes) > keyspace.MaxKeysPerGet {
 		return errChanges
 	}
-	if slices.ContainsFunc(op.Changes, func(ch Change) bool { return ch.TTL < 0 || ch.TTL > stamp.Never/2 }) {
+	if slices.ContainsFunc(c.Changes, func(ch Change) bool { return ch.TTL < 0 || ch.TTL > stamp.Never/2 }) {
 		return errTTL
 	}
 	// Only a delete tells what each change found. Otherwise a key is looked up once,
 	// however often it is named: a hot key has many marks to go through.
-	last := lastChanges(op.Changes)
+	last := lastChanges(c.Changes)
 	named := last
-	if op.deletes() {
-		named = op.Changes
+	if c.deletes() {
+		named = c.Changes
 	}
-	op.Keys = op.Keys[:0]
+	c.Keys = c.Keys[:0]
 	for i := range named {
-		op.Keys = append(op.Keys, named[i].Key)
+		c.Keys = append(c.Keys, named[i].Key)
 	}
 	commit := wire.EncodeChanges(last)
 	if len(commit) > keyspace.MaxValueBytes {
@@ -97,64 +91,109 @@ func (op *Op) prepareAtomic() error {
 	for i := range changes {
 		changes[i].Packed = last[i].Packed
 	}
-	op.atomic = &atomicWrite{commit: commit, changes: changes}
-	return nil
-}
-
-// deletes reports whether the Op deletes a key.
-func (op *Op) deletes() bool {
-	return op.Kind == Del || slices.ContainsFunc(op.Changes, func(ch Change) bool { return ch.Delete })
-}
-
-// shortenTTLs takes off what has passed by the write's version, from which a commit record's
-// TTLs count. A value that has ended reads as a miss, and is no reason to refuse the others.
-func (a *atomicWrite) shortenTTLs(spent stamp.Time) {
-	if spent == 0 || !slices.ContainsFunc(a.changes, func(ch Change) bool { return ch.TTL != 0 }) {
-		return
+	err = c.write.check(g)
+	c.atomicWrite, c.writeBytes = &atomicWrite{commit: commit, changes: changes}, len(commit)
+	if c.ID != (stamp.Version{}) { // writes that were given one ID must not share a commit record
+		c.digest, c.tooLateAt = keyspace.Hash(commit), c.firstExpiry()
 	}
-	for i := range a.changes {
-		switch ch := &a.changes[i]; {
-		case ch.TTL == 0:
-		case ch.TTL > spent:
-			ch.TTL -= spent
-		default:
-			*ch = Change{Key: ch.Key, Delete: true}
+	return err
+}
+
+// firstExpiry returns when the first TTL ends of a write that MustLive, or zero.
+func (c *atomic) firstExpiry() (at stamp.Time) {
+	for i := 0; c.MustLive && i < len(c.changes); i++ {
+		if ttl := c.changes[i].TTL; ttl != 0 && (at == 0 || c.ID.Time+ttl < at) {
+			at = c.ID.Time + ttl
 		}
 	}
-	a.commit = wire.EncodeChanges(a.changes)
+	return at
 }
 
-func (g *Gateway) startAtomic(op *Op, version stamp.Version) {
-	a := op.atomic
-	a.shortenTTLs(op.ttlSpent(version))
+func (c *atomic) admit(g *Gateway) (final bool, err error) {
+	// Its values are logged in the commit record, and then under each key.
+	if final, err = g.admitWrite(&c.write, 2*ifLarge(c.writeBytes)); err == nil && !g.takeTurn(c) {
+		err = errNoTurn
+	}
+	return final, err
+}
+
+func (c *atomic) start(g *Gateway) {
+	if c.begin(g) {
+		c.send(g)
+	}
+}
+
+func (c *atomic) describe(p *part) *wire.Request {
+	if c.request.Verb == wire.Write {
+		c.describeStep(&c.request, p.first)
+	}
+	return c.look.describe(p)
+}
+
+func (c *atomic) next(g *Gateway) {
+	op, step := c.Op, c.request.Step
+	if c.request.Verb != wire.Write {
+		if c.looked(g) {
+			c.send(g)
+		}
+		return
+	}
+	if step == wire.TrialStep {
+		g.startMarking(c)
+		return
+	}
+	switch c.endStep(op); {
+	case len(c.later) > 0:
+		c.parts, c.later = c.later, nil
+		g.sendStep(op)
+	case step == wire.MarkStep, c.Plain && step == wire.CommitStep:
+		// Listings and counts look at no commit record, so a plain write's values go first.
+		g.startStep(op, c.atomicWrite, step+1)
+	default:
+		g.finishLater(c.atomicWrite, &c.request)
+		g.finish(op, nil)
+	}
+}
+
+// end knows that a write can no longer fail once it has committed.
+func (c *atomic) end(g *Gateway, err error) error {
+	if g.endTurn(c, err); c.request.Step > wire.CommitStep {
+		return nil
+	}
+	return err
+}
+
+func (c *atomic) send(g *Gateway) {
+	a, version := c.atomicWrite, c.version
+	a.shortenTTLs(c.ttlSpent(version))
+	c.writeBytes = len(a.commit)
 	for i := range a.changes {
 		ch := &a.changes[i]
-		ch.Packed = g.vetPacked(op, ch.Key, ch.Value, ch.Packed)
+		ch.Packed = g.vetPacked(c.Op, ch.Key, ch.Value, ch.Packed)
 	}
 	a.packedCommit = wire.PackChanges(a.changes)
 	a.mark = mvcc.Mark{Version: version, Shard: g.shardOf(a.changes[0].Key)}
 	a.marking = a.mark.Record()
-	if !g.startTrial(op) {
-		g.startMarking(op)
+	if !g.startTrial(c) {
+		g.startMarking(c)
 	}
 }
 
-func (g *Gateway) startMarking(op *Op) {
-	g.listWrites(op, wire.MarkStep)
+func (g *Gateway) startMarking(c *atomic) {
+	g.listWrites(c.Op, c.atomicWrite, wire.MarkStep)
 	// Two replicas of the record's shard have just answered a plain write's first round.
-	if !op.Plain {
-		g.putOffOtherNodes(op)
+	if !c.Plain {
+		g.putOffOtherNodes(c)
 	}
-	g.sendStep(op)
+	g.sendStep(c.Op)
 }
 
 // putOffOtherNodes keeps for a second round the marks of shards that could outlive the record's.
-func (g *Gateway) putOffOtherNodes(op *Op) {
-	a := op.atomic
-	op.parts = slices.DeleteFunc(op.parts, func(p part) bool {
-		first := p.shard == a.mark.Shard || g.onSameNodes(p.shard, a.mark.Shard)
+func (g *Gateway) putOffOtherNodes(c *atomic) {
+	c.parts = slices.DeleteFunc(c.parts, func(p part) bool {
+		first := p.shard == c.mark.Shard || g.onSameNodes(p.shard, c.mark.Shard)
 		if !first {
-			a.later = append(a.later, p)
+			c.later = append(c.later, p)
 		}
 		return !first
 	})
@@ -163,102 +202,4 @@ func (g *Gateway) putOffOtherNodes(op *Op) {
 // onSameNodes reports whether this region holds both shards, on one replica set.
 func (g *Gateway) onSameNodes(a, b keyspace.Shard) bool {
 	return len(g.routes[a]) > 0 && !slices.ContainsFunc(g.routes[a], func(p *peer) bool { return !slices.Contains(g.routes[b], p) })
-}
-
-// startStep begins a round with a part for each write of the step.
-func (g *Gateway) startStep(op *Op, step wire.Step) {
-	g.listWrites(op, step)
-	g.sendStep(op)
-}
-
-func (g *Gateway) listWrites(op *Op, step wire.Step) {
-	a := op.atomic
-	op.keys, op.parts = op.keys[:0], op.parts[:0]
-	if step == wire.CommitStep || step == wire.RetireStep {
-		op.keys, op.parts = append(op.keys, a.mark.CommitKey()), append(op.parts, part{shard: g.decidingShard(a.mark), end: 1})
-	} else {
-		for i := range a.changes {
-			key := a.changes[i].Key
-			shard := g.shardBeside(g.decidingShard(a.mark), key)
-			op.keys, op.parts = append(op.keys, key), append(op.parts, part{shard: shard, first: i, end: i + 1})
-		}
-	}
-	op.request.Step = step
-}
-
-// sendStep leaves a retirement to the next tick. Nobody waits for it, and there it shares
-// the reports' packets and holds up no call.
-func (g *Gateway) sendStep(op *Op) {
-	queued := len(g.ready)
-	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
-	g.startRound(op, wire.Write)
-	if op.request.Step == wire.RetireStep {
-		g.ready = g.ready[:queued]
-	}
-}
-
-// describe gives req its step's write of the ith key.
-func (a *atomicWrite) describe(req *wire.Request, i int) {
-	version := a.mark.Version
-	switch req.Step {
-	case wire.TrialStep, wire.MarkStep:
-		req.Record, req.Deletes, req.Retiming = a.marking, a.changes[i].Delete, stamp.Version{}
-		if target := a.changes[i].Retimes; target != nil {
-			req.Record, req.Deletes = a.mark.RetimingRecord(), true // the value takes no more room
-			if target.Flags&mvcc.Dead == 0 {
-				req.Retiming = target.Version
-			}
-		}
-	case wire.CommitStep:
-		req.Record = mvcc.Record{Version: version, Value: a.commit}
-		if a.packedCommit != nil {
-			req.Record.Value = a.packedCommit
-		}
-		req.Deletes = !slices.ContainsFunc(a.changes, func(c Change) bool { return !c.Delete })
-	case wire.ApplyStep:
-		req.Record = a.changes[i].Record(version)
-	default:
-		req.Record = mvcc.Record{Version: version.Plus(1), Flags: mvcc.Dead}
-	}
-}
-
-// endStep follows a step whose writes have all been acknowledged.
-func (g *Gateway) endStep(op *Op) {
-	req := &op.request
-	if req.Step == wire.TrialStep {
-		g.startMarking(op)
-		return
-	}
-	req.Cut.Merge(&op.past)
-	if req.Step == wire.CommitStep || req.Step == wire.ApplyStep {
-		// The list of recent writes cannot stand for several keys.
-		op.Token.Saw(&req.Cut, op.atomic.mark.Version.Time)
-		op.Token.FoldPassed(&req.Cut)
-	}
-	switch {
-	case req.Step == wire.RetireStep || op.atomic.commit == nil:
-		g.finish(op, nil)
-	case len(op.atomic.later) > 0:
-		op.parts, op.atomic.later = op.atomic.later, nil
-		g.sendStep(op)
-	case op.Kind == finishing || req.Step == wire.MarkStep:
-		g.startStep(op, req.Step+1)
-	case op.Plain && req.Step == wire.CommitStep:
-		// Listings and counts look at no commit record, so the values go first.
-		g.startStep(op, wire.ApplyStep)
-	default:
-		rest := &Op{Kind: finishing, Done: func(*Op) {}, progress: progress{tail: tail{atomic: op.atomic, request: *req}}}
-		g.startInBackground(rest)
-		g.startStep(rest, req.Step+1)
-		g.finish(op, nil)
-	}
-}
-
-// committed reports whether the Op is an atomic write that can no longer fail.
-func (op *Op) committed() bool { return op.Kind == Atomic && op.request.Step > wire.CommitStep }
-
-// startInBackground tracks an Op of the node's own, whose first round the caller starts.
-func (g *Gateway) startInBackground(op *Op) {
-	op.since, op.deadline, op.started = g.env.Mono, g.env.Mono+g.writeWait(op), true
-	g.track(op)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -31,33 +30,41 @@ func (g *Gateway) Mark() (token.Mark, error) {
 	return token.Mark{Cluster: g.env.Map.Cluster, Regions: 1 << g.home, Era: g.env.UnbrokenSince()}, g.Admit(new(token.Token))
 }
 
-// keyless reports whether the Op is about its token alone.
-func (op *Op) keyless() bool { return op.Kind == Sync || op.Kind == Pin || op.Kind == Stamp }
+// barrier is a Sync.
+type barrier struct {
+	basic
+	// era is the latest that a poll has met.
+	era stamp.Time
+}
 
-func (g *Gateway) startKeyless(op *Op) {
-	switch {
-	case op.dropped != nil: // only a replica can judge those, and any will do
-		g.requestFor(&op.Token, nil, &op.request)
-		op.request.Dropped, op.parts = op.dropped, append(op.parts, part{})
-		g.startRound(op, wire.Peek)
-	case op.Kind == Stamp:
-		g.issueStamp(op)
-	default:
-		g.startSync(op)
+func (c *barrier) start(g *Gateway) {
+	if c.poll(g) {
+		g.finish(c.Op, nil)
 	}
 }
 
-func (g *Gateway) endKeylessRound(op *Op) {
-	switch {
-	case op.request.Verb != wire.Barrier:
-		op.dropped, op.request.Dropped, op.parts, op.answeredIn = nil, nil, op.parts[:0], 0
-		g.startKeyless(op)
-	case g.missedNewRegion(op):
-		g.refuse(op, errNoRegion)
-	default:
-		op.Token.Saw(&op.past, op.now)
-		g.endSync(op)
+func (c *barrier) absorb(_ *Gateway, _ *part, m *wire.Reply) {
+	c.era = max(c.era, stamp.Time(m.Cursor))
+}
+
+func (c *barrier) next(g *Gateway) {
+	if c.polled(g) {
+		g.finish(c.Op, nil)
 	}
+}
+
+// polled is poll after a round.
+func (c *barrier) polled(g *Gateway) (covered bool) {
+	switch {
+	case c.request.Verb != wire.Barrier:
+		c.forgetDropped()
+		return c.poll(g)
+	case g.missedNewRegion(c.Op):
+		g.refuse(c.Op, errNoRegion)
+		return false
+	}
+	c.Token.Saw(&c.past, c.now)
+	return c.inEra(g)
 }
 
 // missedNewRegion reports whether a Sync of every region has met one that this node did not know of.
@@ -70,19 +77,23 @@ func (g *Gateway) missedNewRegion(op *Op) bool {
 	return false
 }
 
-func (g *Gateway) startSync(op *Op) {
+// poll starts a round or ends the Op, unless the token covers its marks already.
+func (c *barrier) poll(g *Gateway) (covered bool) {
+	op := c.Op
+	if g.judgeDropped(op) {
+		return false
+	}
 	var regions uint8
 	for _, m := range op.Marks {
 		named, err := g.regionsOf(m)
 		if err != nil {
 			g.finish(op, err)
-			return
+			return false
 		}
 		regions |= named
 	}
-	if op.era = g.env.UnbrokenSince(); regions == 0 {
-		g.endSync(op)
-		return
+	if c.era = g.env.UnbrokenSince(); regions == 0 {
+		return c.inEra(g)
 	}
 	g.requestFor(&op.Token, nil, new(wire.Request))
 	for r := range stamp.Region(stamp.MaxRegions) {
@@ -95,6 +106,7 @@ func (g *Gateway) startSync(op *Op) {
 		}
 	}
 	g.startRound(op, wire.Barrier)
+	return false
 }
 
 // regionsOf returns the regions to poll for a mark, or why that would be in vain.
@@ -120,31 +132,6 @@ func (g *Gateway) regionsOf(m token.Mark) (regions uint8, _ error) {
 	return regions, nil
 }
 
-// endSync refuses a mark of an earlier era, since no poll can find a write that was destroyed.
-func (g *Gateway) endSync(op *Op) {
-	switch {
-	case slices.ContainsFunc(op.Marks, func(m token.Mark) bool { return m.Cluster != 0 && m.Era < op.era }):
-		g.finish(op, lostBecause("its mark is from before the data loss or restart from disks of %s", replica.Date(op.era)))
-	case slices.ContainsFunc(op.Marks, func(m token.Mark) bool { return m.Era > op.era }):
-		g.refuse(op, errOtherHistory)
-	case op.Kind == Pin:
-		g.writePin(op)
-	default:
-		g.finish(op, nil)
-	}
-}
-
-// writePin turns the Op into the delete of a key that nobody reads. Each node has its own, so
-// that pins spread over the shards.
-func (g *Gateway) writePin(op *Op) {
-	op.Kind, op.Keys = Del, append(op.Keys[:0], fmt.Appendf(nil, "%spin%d", keyspace.ReservedPrefix, g.env.Self))
-	op.ID, op.sentNow = g.chosenIDs.next(g.env.Now), op.Token.Now
-	op.deadline = g.env.Mono + g.writeWait(op)
-	op.beginAgain(nil)
-	g.begin(op)
-	g.noteWaiting(op)
-}
-
 // unpolled is the refusal of a Sync that has run out of time.
 func (g *Gateway) unpolled(op *Op) error {
 	r := g.home
@@ -152,4 +139,17 @@ func (g *Gateway) unpolled(op *Op) error {
 		r = op.parts[i].far.regions[0]
 	}
 	return fmt.Errorf("%w; it waited for every shard of region %s to answer", errReadLate, g.regionName(r))
+}
+
+// inEra refuses a mark of an earlier era, since no poll can find a write that was destroyed.
+func (c *barrier) inEra(g *Gateway) bool {
+	switch {
+	case slices.ContainsFunc(c.Marks, func(m token.Mark) bool { return m.Cluster != 0 && m.Era < c.era }):
+		g.finish(c.Op, lostBecause("its mark is from before the data loss or restart from disks of %s", replica.Date(c.era)))
+	case slices.ContainsFunc(c.Marks, func(m token.Mark) bool { return m.Era > c.era }):
+		g.refuse(c.Op, errOtherHistory)
+	default:
+		return true
+	}
+	return false
 }

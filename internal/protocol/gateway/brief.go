@@ -12,17 +12,17 @@ import (
 // only its head, which ends with the first fields of progress.
 //
 // Invariant: the rest of a brief Op is as Reset left it, which reads as no write and no
-// lease. Whatever else needs its request calls spellOut first.
+// lease. It has no command. Whatever needs that or its request calls spellOut first.
 
 // Prefetch fetches the Op's head, for one who is about to use it.
 func (op *Op) Prefetch() {
 	prefetch.Head(op, &op.tail)
 }
 
-// beginBrief reports whether it has begun an admitted Op.
+// beginBrief reports whether it has begun an admitted Get.
 func (g *Gateway) beginBrief(op *Op) bool {
 	t, req := &op.Token, &g.briefRequest
-	if op.Kind != Get || len(op.Keys) != 1 || op.Plain || op.Load != nil || t.Restart != g.env.Restart || t.Before != (stamp.Vector{}) || t.Previous != 0 {
+	if len(op.Keys) != 1 || op.Plain || op.Load != nil || t.Restart != g.env.Restart || t.Before != (stamp.Vector{}) || t.Previous != 0 {
 		return false
 	}
 	p := g.onePart(op)
@@ -31,6 +31,7 @@ func (g *Gateway) beginBrief(op *Op) bool {
 		return false
 	}
 	g.round++
+	g.unbind(op)
 	op.brief, op.round, op.open = true, g.round, 1
 	g.describeBrief(op, req)
 	if req.Own.Log != 0 { // the token no longer tells of that write
@@ -53,6 +54,7 @@ func (g *Gateway) spellOut(op *Op) {
 	if op.brief {
 		op.brief = false
 		op.oneKey()
+		g.bind(op)
 		g.describeBrief(op, &op.request)
 	}
 }

@@ -16,29 +16,44 @@ const countPatience = 8 * FinishEvery
 
 var errUnfinished = fmt.Errorf("%w an atomic write has yet to reach all its keys", ErrTryAgain)
 
-func (g *Gateway) startCount(op *Op) { g.askCount(op, stamp.Never) }
-
-// askCount asks for the open records up to a time, or with zero for the keys.
-func (g *Gateway) askCount(op *Op, upTo stamp.Time) {
-	op.Cursor, op.top, op.request.Cursor = 0, 0, uint64(upTo)
-	op.deadline = max(op.deadline, g.env.Mono+g.readWait(op))
-	g.startRound(op, wire.Count)
+type count struct {
+	basic
+	// upTo is what the round asks about, and latest covers the open records that it has found.
+	upTo, latest stamp.Time
 }
 
-func (g *Gateway) endCountRound(op *Op) {
-	switch upTo := stamp.Time(op.request.Cursor); {
+func (c *count) start(g *Gateway) {
+	if g.everyShard(c.Op); g.plan(c.Op, nil) {
+		c.ask(g, stamp.Never)
+	}
+}
+
+// ask asks for the open records up to a time, or with zero for the keys.
+func (c *count) ask(g *Gateway, upTo stamp.Time) {
+	c.Cursor, c.latest, c.upTo, c.request.Cursor = 0, 0, upTo, uint64(upTo)
+	c.deadline = max(c.deadline, g.env.Mono+g.readWait(c.Op))
+	g.startRound(c.Op, wire.Count)
+}
+
+func (c *count) absorb(_ *Gateway, _ *part, m *wire.Reply) {
+	c.Cursor, c.latest = c.Cursor+m.Cursor, max(c.latest, m.Safe)
+}
+
+func (c *count) next(g *Gateway) {
+	switch upTo := c.upTo; {
 	case upTo == 0:
-		g.endRead(op)
-	case op.top == 0:
-		g.askCount(op, 0)
-	case g.env.Mono-op.since > countPatience:
-		g.refuse(op, errUnfinished)
+		c.Token.Saw(&c.past, c.now)
+		g.finish(c.Op, nil)
+	case c.latest == 0:
+		c.ask(g, 0)
+	case g.env.Mono-c.since > countPatience:
+		g.refuse(c.Op, errUnfinished)
 	default:
 		if upTo == stamp.Never {
-			upTo = op.top
+			upTo = c.latest
 		}
 		queued := len(g.ready)
-		g.askCount(op, upTo)
+		c.ask(g, upTo)
 		g.ready = g.ready[:queued] // it is sent at the next tick
 	}
 }

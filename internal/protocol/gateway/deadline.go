@@ -38,14 +38,10 @@ func (g *Gateway) writeWait(op *Op) stamp.Time {
 func (op *Op) transferTime() stamp.Time { return stamp.Time(op.transferBytes() / slowBytesPerMicro) }
 
 func (op *Op) transferBytes() int {
-	bytes := op.Transfer
-	if op.Kind != Get {
-		bytes += len(op.Value)
-		if op.atomic != nil {
-			bytes += len(op.atomic.commit)
-		}
+	if op.is(reads) { // it may be brief
+		return op.Transfer
 	}
-	return bytes
+	return op.Transfer + op.writeBytes
 }
 
 // excuse moves deadlines after the node itself was held up, since answers may be waiting
@@ -55,7 +51,7 @@ func (g *Gateway) excuse(late stamp.Time) {
 	for _, op := range g.ops {
 		switch {
 		case op == nil:
-		case op.writes():
+		case op.is(writes):
 			op.deadline += min(late, g.env.Mono-op.since)
 		case g.env.Mono < op.deadline:
 		case g.env.Mono-op.since <= readLimit:
@@ -107,7 +103,7 @@ func (g *Gateway) waitedForToken(op *Op) bool {
 // not undo what its client writes after giving up.
 func (g *Gateway) isOnItsWay(op *Op) bool {
 	limit := op.deadline
-	if !op.writes() { // the node's own delays were taken out of its time
+	if !op.is(writes) { // the node's own delays were taken out of its time
 		limit = max(limit, op.since+nodeview.ReadWait+op.transferTime())
 	}
 	unversioned := op.lacksID() && op.request.Verb != wire.Write

@@ -114,6 +114,7 @@ func linked(t *testing.T) (*lonely, *Op) {
 	op.started, op.parts = true, []part{{}}
 	op.since, op.deadline = l.env.Mono, l.env.Mono+l.readWait(op)
 	l.track(op)
+	l.bind(op)
 	l.startRound(op, wire.Snapshot)
 	l.Proceed()
 	return l, op

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -34,4 +35,21 @@ func (op *Op) SetDropped(parts []token.Token) error {
 		}
 	}
 	return nil
+}
+
+// judgeDropped reports whether a command without keys has begun a round for those tokens. Only a
+// replica can judge them, and any will do.
+func (g *Gateway) judgeDropped(op *Op) bool {
+	if op.dropped == nil {
+		return false
+	}
+	g.requestFor(&op.Token, nil, &op.request)
+	op.request.Dropped, op.parts = op.dropped, append(op.parts, part{})
+	g.startRound(op, wire.Peek)
+	return true
+}
+
+// forgetDropped follows that round.
+func (op *Op) forgetDropped() {
+	op.dropped, op.request.Dropped, op.parts, op.answeredIn = nil, nil, op.parts[:0], 0
 }

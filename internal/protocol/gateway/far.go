@@ -76,7 +76,7 @@ func (g *Gateway) routeTo(set topology.RegionSet, op *Op) (route farRoute) {
 		}
 		return -g.env.Cut[r]
 	}
-	if op.Plain || op.Kind == Outbid || op.lacksID() {
+	if op.Plain || op.is(forWrites) || op.lacksID() {
 		live = live[:min(len(live), 1)]
 	}
 	slices.SortStableFunc(live, func(a, b stamp.Region) int { return cmp.Compare(rank(a), rank(b)) })
@@ -118,7 +118,7 @@ func (g *Gateway) countFar(op *Op, change int) {
 // allowFar gives an Op its usual time, after some for the way.
 func (g *Gateway) allowFar(op *Op, way stamp.Time) {
 	wait := nodeview.ReadWait + op.transferTime()
-	if !op.reads() {
+	if !op.is(reads) {
 		wait = g.writeWait(op)
 	}
 	op.deadline = max(op.deadline, min(g.env.Mono+way+wait, op.since+FarLimit+op.transferTime()))

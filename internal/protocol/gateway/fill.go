@@ -86,69 +86,85 @@ func (op *Op) forgotten() bool {
 	return op.Load != nil && op.Load.Unused && op.Results[0].Ticket.Miss != nil && op.Results[0].Ticket.Miss.Forgetful
 }
 
-// probes reports whether the Op is a fill that begins with a read.
-func (op *Op) probes() bool { return op.Kind == Fill && op.Revision != 0 }
+type fill struct{ write }
 
-func (g *Gateway) startProbe(op *Op) {
-	op.request.Load = probe
-	g.startRound(op, wire.Fresh)
+func (c *fill) vet(g *Gateway) error { return g.admitTicket(&c.Ticket) }
+
+func (c *fill) start(g *Gateway) {
+	if c.Revision == 0 {
+		if g.plan(c.Op, nil) {
+			c.send(g)
+		}
+	} else if g.plan(c.Op, c.Keys) {
+		c.request.Load = probe
+		g.startRound(c.Op, wire.Fresh)
+	}
+}
+
+func (c *fill) next(g *Gateway) {
+	if c.request.Verb == wire.Write {
+		c.acknowledge(g)
+	} else {
+		c.endProbe(g)
+	}
 }
 
 // endProbe refuses a fill, or makes it.
-func (g *Gateway) endProbe(op *Op) {
-	found, ticket := &op.Results[0], &op.Ticket
+func (c *fill) endProbe(g *Gateway) {
+	found, ticket := &c.Results[0], &c.Ticket
 	if found.Ticket.Miss == nil {
-		g.finish(op, errReadLate)
+		g.finish(c.Op, errReadLate)
 		return
 	}
 	known := max(found.Ticket.Miss.Revision, ticket.Miss.Revision)
-	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
-	if op.Revision.Below(known) {
-		g.finish(op, fmt.Errorf("%w the row has revision %d, so load it again from the primary; known revision %d", ErrStale, op.Revision-1, known-1))
+	c.deadline = max(c.deadline, g.env.Mono+g.writeWait(c.Op))
+	if c.Revision.Below(known) {
+		g.finish(c.Op, fmt.Errorf("%w the row has revision %d, so load it again from the primary; known revision %d", ErrStale, c.Revision-1, known-1))
 		return
 	}
-	g.startFill(op, ticket)
+	c.send(g)
 }
 
-func (g *Gateway) startFill(op *Op, ticket *Ticket) {
+func (c *fill) send(g *Gateway) {
+	ticket := &c.Ticket
 	var expires stamp.Time
 	switch {
-	case op.TTL != 0:
-		expires = ticket.At + op.TTL
-	case op.Deadline != 0:
-		expires = max(op.Deadline, ticket.At) // its tombstone is no older than the fill
+	case c.TTL != 0:
+		expires = ticket.At + c.TTL
+	case c.Deadline != 0:
+		expires = max(c.Deadline, ticket.At) // its tombstone is no older than the fill
 	}
 	// Replicas forget dots from before Grace ago. The rest is for the way to one. It moves in
 	// steps, so that the copies of a fill seldom differ.
 	miss, grace := *ticket.Miss, g.env.Tuning.Grace
 	age := max(g.env.Now-ticket.At, 0)
 	miss.Floor = min(miss.Through, ticket.At+age-age%(grace/8)-grace/2)
-	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires, op.Revision)
-	if packed := g.vetPacked(op, op.Keys[0], op.Value, op.packed); packed != nil { // its version and digest are those of the value as it was written
-		op.request.Record.Value, op.request.Record.Packed = packed, true
+	c.request.Record = mvcc.NewFill(miss, ticket.At, c.Value, expires, c.Revision)
+	if packed := g.vetPacked(c.Op, c.Keys[0], c.Value, c.packed); packed != nil { // its version and digest are those of the value as it was written
+		c.request.Record.Value, c.request.Record.Packed = packed, true
 	}
-	if op.Ticket.Absent {
-		op.request.Record = mvcc.Absence(&op.request.Record)
+	if c.Ticket.Absent {
+		c.request.Record = mvcc.Absence(&c.request.Record)
 	}
-	if op.Ticket.Hint {
-		mvcc.InheritDispute(&op.request.Record)
+	if c.Ticket.Hint {
+		mvcc.InheritDispute(&c.request.Record)
 	}
-	if keyspace.OfGroup(op.Keys[0]) {
-		mvcc.SetInterchangeable(&op.request.Record)
+	if keyspace.OfGroup(c.Keys[0]) {
+		mvcc.SetInterchangeable(&c.request.Record)
 	}
-	if op.Ticket.At-miss.Through > nodeview.MaxLead {
-		mvcc.DateFill(&op.request.Record, op.Ticket.At)
+	if c.Ticket.At-miss.Through > nodeview.MaxLead {
+		mvcc.DateFill(&c.request.Record, c.Ticket.At)
 	}
-	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
+	c.request.Cut, c.request.Now = c.Token.Past(), ticket.At
 	// Readers must be lifted above every version in its past, and its own is low.
 	// A stamp cannot stand for a time that leads, nor for one that may lie in an outage, as
 	// an expiry may, even in one that has yet to end. Replicas would refuse that. Nor can this
 	// region's, if another stamps it.
-	far := !g.env.Map.SetOf(op.parts[0].shard).Has(g.home)
-	if now := op.Token.Now; far || now > g.env.Present() || now > op.request.Cut[g.home] && !g.ledger.Uptime.Has(now) {
-		mvcc.CarryLead(&op.request.Record, now)
+	far := !g.env.Map.SetOf(c.parts[0].shard).Has(g.home)
+	if now := c.Token.Now; far || now > g.env.Present() || now > c.request.Cut[g.home] && !g.ledger.Uptime.Has(now) {
+		mvcc.CarryLead(&c.request.Record, now)
 	} else {
-		op.request.Cut.Raise(g.home, now)
+		c.request.Cut.Raise(g.home, now)
 	}
-	g.startRound(op, wire.Write)
+	g.startRound(c.Op, wire.Write)
 }

@@ -2,11 +2,62 @@ package gateway
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
+
+// finisher takes the last steps of an atomic write, for which no client waits.
+type finisher struct {
+	basic
+	*atomicWrite
+}
+
+// start takes the step after that of the request.
+func (c *finisher) start(g *Gateway) { g.startStep(c.Op, c.atomicWrite, c.request.Step+1) }
+
+func (c *finisher) describe(p *part) *wire.Request {
+	c.describeStep(&c.request, p.first)
+	return &c.request
+}
+
+func (c *finisher) next(g *Gateway) {
+	if c.endStep(c.Op); c.request.Step == wire.RetireStep || c.commit == nil {
+		g.finish(c.Op, nil)
+	} else {
+		c.start(g)
+	}
+}
+
+func (g *Gateway) startFinisher(op *Op, a *atomicWrite) {
+	op.Kind, op.writeBytes = finishing, len(a.commit)
+	g.large.add(op, ifLarge(op.writeBytes))
+	c := g.inBackground(op).(*finisher)
+	c.atomicWrite = a
+	c.start(g)
+}
+
+// finishLater takes over from a client's write, whose last request is given.
+func (g *Gateway) finishLater(a *atomicWrite, last *wire.Request) {
+	op := &Op{Done: func(*Op) {}}
+	op.request = *last
+	g.startFinisher(op, a)
+}
+
+// apply gives keys their values, and then retires the commit record if a has that.
+func (g *Gateway) apply(a *atomicWrite, t token.Token) {
+	op := &Op{Token: t}
+	g.clearUp(op)
+	op.request.Step = wire.CommitStep
+	g.startFinisher(op, a)
+}
+
+// clearUp readies an Op that is about somebody else's write, and counts it.
+func (g *Gateway) clearUp(op *Op) {
+	g.finishers++
+	op.Done = func(*Op) { g.finishers-- }
+	g.requestFor(&op.Token, nil, &op.request)
+}
 
 // tokenOf returns the token of a session that has read all that a replica has settled.
 func (g *Gateway) tokenOf(settled stamp.Vector) token.Token {
@@ -14,22 +65,6 @@ func (g *Gateway) tokenOf(settled stamp.Vector) token.Token {
 	t.Cross(g.env.Restart)
 	t.Saw(&settled, 0)
 	return t
-}
-
-func (g *Gateway) startFinishing(op *Op) {
-	g.finishers++
-	op.Kind, op.Done = finishing, func(*Op) { g.finishers-- }
-	g.startInBackground(op)
-	g.requestFor(&op.Token, nil, &op.request)
-	op.request.Homebound = false
-}
-
-// apply gives keys their values, and then retires the commit record if a has that.
-func (g *Gateway) apply(a *atomicWrite, t token.Token) {
-	op := &Op{Token: t}
-	op.atomic = a
-	g.startFinishing(op)
-	g.startStep(op, wire.ApplyStep)
 }
 
 // Finishing reports whether any work is under way on atomic writes that were left open.
@@ -45,37 +80,3 @@ func (g *Gateway) FinishWrite(mark mvcc.Mark, commit []byte, settled stamp.Vecto
 		g.apply(&atomicWrite{mark: mark, commit: commit, changes: changes}, g.tokenOf(settled))
 	}
 }
-
-// MarkCheck is a search for the commit record of a mark.
-type MarkCheck struct {
-	mvcc.MarkedKey
-	// Home is the shard of the marked key.
-	Home keyspace.Shard
-	op   Op
-}
-
-// CheckMark begins one, given how far the replica that holds the mark has settled.
-func (g *Gateway) CheckMark(marked mvcc.MarkedKey, settled stamp.Vector) *MarkCheck {
-	check := &MarkCheck{marked, g.shardBeside(g.decidingShard(marked.Mark), marked.Key), Op{Token: g.tokenOf(settled)}}
-	g.startFinishing(&check.op)
-	check.op.marks = []wire.KeyMark{{Mark: marked.Mark}}
-	g.askForCommits(&check.op)
-	g.startRound(&check.op, wire.Read)
-	return check
-}
-
-// Conclude acts on a check that has ended, and reports whether its mark is to be dropped.
-func (g *Gateway) Conclude(check *MarkCheck) (unmark bool) {
-	commit := &check.op.commits[0]
-	if check.op.Err != nil || !commit.Final {
-		return false
-	}
-	if commit.Doubtful {
-		// Other keys may have been given their values, so this one must not keep its old one.
-		g.apply(&atomicWrite{mark: check.Mark, changes: []Change{{Key: check.Key, Delete: true}}}, check.op.Token)
-	}
-	return !commit.Doubtful
-}
-
-// View returns the view at which the check found no record.
-func (c *MarkCheck) View() *stamp.Vector { return &c.op.Token.Cut }

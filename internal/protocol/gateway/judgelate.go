@@ -29,23 +29,23 @@ const (
 )
 
 // judgeLate weighs what a round has found against every wait that the Op is known to have had.
-func (g *Gateway) judgeLate(op *Op) lateVerdict {
-	if g.overtaken(op) {
+func (g *Gateway) judgeLate(d *dated) lateVerdict {
+	if g.overtaken(d.Op) {
 		return turnDown
 	}
 	var clashes, undoesTTL bool
-	if y := op.yielding; y != nil {
-		clashes = slices.ContainsFunc(op.Results, func(r Result) bool {
-			return op.anothersSince(&r, y.after) && !g.hides(op, r.outline)
+	if y := d.yielding; y != nil {
+		clashes = slices.ContainsFunc(d.Results, func(r Result) bool {
+			return d.anothersSince(&r, y.after) && !g.hides(d, r.outline)
 		})
 		// A write of one key that is hidden undoes no change of TTL.
-		undoesTTL = (len(op.Keys) > 1 || !g.hides(op, op.Results[0].outline)) && op.retimedSince(y.after, nil)
-	} else if s, arrived := g.stallOf(op); s != nil {
-		since, liesBelow := arrived+leastPatience+s.toClock, g.datedByArrival(op)
-		clashes = slices.ContainsFunc(op.Results, func(r Result) bool {
-			return (!liesBelow || !op.mayLieBelow(r.deleted)) && op.anothersSince(&r, since) && !g.gaveSinceStall(r.Version)
+		undoesTTL = (len(d.Keys) > 1 || !g.hides(d, d.Results[0].outline)) && d.retimedSince(y.after, nil)
+	} else if s, arrived := g.stallOf(d.Op); s != nil {
+		since, liesBelow := arrived+leastPatience+s.toClock, g.datedByArrival(d)
+		clashes = slices.ContainsFunc(d.Results, func(r Result) bool {
+			return (!liesBelow || !d.mayLieBelow(r.deleted)) && d.anothersSince(&r, since) && !g.gaveSinceStall(r.Version)
 		})
-		undoesTTL = op.retimedSince(since, g.gaveSinceStall)
+		undoesTTL = d.retimedSince(since, g.gaveSinceStall)
 	}
 	switch {
 	case clashes:
@@ -58,20 +58,23 @@ func (g *Gateway) judgeLate(op *Op) lateVerdict {
 
 // mayLieBelow reports whether a write can be put just before another that was acknowledged. A
 // delete has told its client what the key held, so no value can be put before it.
-func (op *Op) mayLieBelow(isDelete bool) bool { return !isDelete || op.Kind == Del }
+func (op *Op) mayLieBelow(isDelete bool) bool { return !isDelete || op.is(erases) }
 
-// holdLate acts on any verdict but goOn.
-func (g *Gateway) holdLate(op *Op, verdict lateVerdict) {
-	switch {
+// goesOn follows a round of looking. It reports whether that was the last, and otherwise
+// has started another, or has held or refused the write.
+func (w *write) goesOn(g *Gateway) bool {
+	switch verdict := g.judgeLate(&w.dated); {
+	case verdict == goOn:
 	case verdict == turnDown:
-		g.refuse(op, errOvertaken)
-	case op.Kind == Del && op.heedsMarks():
-		if op.mustYield = true; len(op.marks) == 0 || g.resolveMarks(op) {
-			g.endRead(op)
-		}
+		g.refuse(w.Op, errOvertaken)
+		return false
+	case w.is(erases) && w.readsToo:
+		w.mustYield = true
 	default:
-		g.yield(op)
+		g.yield(w)
+		return false
 	}
+	return g.resolveMarks(&w.look)
 }
 
 // overtaken reports whether the first round of a plain write has found one that was made while
@@ -104,7 +107,7 @@ func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
 // retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
 // undoes none: the key is gone in either order. Excused, unless nil, tells which do not count.
 func (op *Op) retimedSince(since stamp.Time, excused func(stamp.Version) bool) bool {
-	return op.Kind != Del && slices.ContainsFunc(op.Results, func(r Result) bool {
+	return !op.is(erases) && slices.ContainsFunc(op.Results, func(r Result) bool {
 		return op.anothersSince(&Result{Version: r.retimed}, since) && (excused == nil || !excused(r.retimed))
 	})
 }

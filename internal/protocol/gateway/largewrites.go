@@ -16,30 +16,8 @@ type charge struct {
 
 var errLargeWrites = fmt.Errorf("%w the node has too many large writes in hand; nothing was written", ErrBusy)
 
-// logBytes returns how much a large write adds to logs, and zero for any other.
-func (op *Op) logBytes() int64 {
-	bytes := len(op.Value)
-	if op.atomic != nil {
-		bytes = len(op.atomic.commit)
-	} else if op.Kind == Expire {
-		bytes = op.Transfer
-	}
-	switch {
-	case bytes <= largeBytes:
-		return 0
-	case op.Kind == Atomic:
-		return 2 * int64(bytes) // in the commit record, and then under each key
-	}
-	return int64(bytes)
-}
-
-func (l *largeWrites) add(op *Op) {
-	op.charge = charge{bytes: op.logBytes(), admitted: true}
-	l.bytes += op.charge.bytes
-}
-
 func (l *largeWrites) release(op *Op) {
-	if op.Kind != Get {
+	if !op.brief {
 		l.bytes -= op.charge.bytes
 		op.charge.bytes = 0
 	}
@@ -47,14 +25,27 @@ func (l *largeWrites) release(op *Op) {
 
 func (g *Gateway) largeBudget() int64 { return max(g.memoryLimit*largeShare/100, minLargeBudget) }
 
-// admitLarge reports whether a write may go on, and counts it if it is large.
-func (g *Gateway) admitLarge(op *Op) bool {
+// ifLarge returns the size of a value that counts against the budget, and zero for any other.
+func ifLarge(bytes int) int64 {
+	if bytes <= largeBytes {
+		return 0
+	}
+	return int64(bytes)
+}
+
+func (l *largeWrites) add(op *Op, bytes int64) {
+	op.charge = charge{bytes: bytes, admitted: true}
+	l.bytes += bytes
+}
+
+// admitLarge reports whether a write may go on that counts so many bytes, and counts them.
+func (g *Gateway) admitLarge(op *Op, bytes int64) bool {
 	switch {
-	case op.logBytes() == 0 || op.charge.admitted:
+	case bytes == 0 || op.charge.admitted:
 	case g.large.bytes >= g.largeBudget():
 		return false
 	default:
-		g.large.add(op)
+		g.large.add(op, bytes)
 	}
 	return true
 }

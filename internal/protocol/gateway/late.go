@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -24,6 +25,18 @@ const (
 	// maxSideBySide bounds the memory of a Line that never catches up.
 	maxSideBySide = 1 << 12
 )
+
+// dated is a look that is made for a write, and so is judged by when that arrived.
+type dated struct {
+	look
+	yielding *yielding
+}
+
+// peekBlind starts a round that only finds the versions to beat.
+func (d *dated) peekBlind(g *Gateway) {
+	d.request.Cut, d.request.Blind = stamp.Vector{}, true
+	g.startRound(d.Op, wire.Peek)
+}
 
 // Line is what a node keeps of one connection's writes. Only the node touches it.
 type Line struct {
@@ -51,7 +64,7 @@ func (g *Gateway) waited(op *Op) stamp.Time {
 
 // late reports whether a write is to be dated by its arrival. An expiry applies to the value that it finds.
 func (g *Gateway) late(op *Op) bool {
-	return g.waited(op) > leastPatience && !op.BehindRead && op.Kind != Expire
+	return g.waited(op) > leastPatience && !op.BehindRead && !op.is(undated)
 }
 
 // ReadsToo reports whether a plain write has told its session what a key held, as a delete does by its count.
@@ -65,28 +78,28 @@ func (g *Gateway) arrival(op *Op) stamp.Time {
 
 // ceiling returns a time that covers the writes of the Op's keys which came before it. Another
 // region's clocks give none, and nor do those that have leapt since it asked.
-func (g *Gateway) ceiling(op *Op) stamp.Time {
-	if !g.late(op) || op.Far || g.arrival(op) > op.request.Arrived+leastPatience {
+func (g *Gateway) ceiling(d *dated) stamp.Time {
+	if !g.late(d.Op) || d.Far || g.arrival(d.Op) > d.request.Arrived+leastPatience {
 		return stamp.Never
 	}
-	ceiling := max(op.ceiling, lineOf(op).written)
+	ceiling := max(d.ceiling, lineOf(d.Op).written)
 	counted := func(r Result) bool { return r.Found && r.Version.Time > ceiling }
-	if op.heedsMarks() && (len(op.marks)+len(op.commits) > 0 || slices.ContainsFunc(op.Results, counted)) {
+	if d.heedsMarks() && (len(d.marks)+len(d.commits) > 0 || slices.ContainsFunc(d.Results, counted)) {
 		return stamp.Never // a delete must beat each value that it counts
 	}
 	return ceiling
 }
 
 // pastOf returns a time that covers the versions in the Op's past.
-func (g *Gateway) pastOf(op *Op) stamp.Time {
-	seen := op.Token.Now
-	if op.heedsMarks() {
-		seen = max(seen, op.now)
+func (g *Gateway) pastOf(d *dated) stamp.Time {
+	seen := d.Token.Now
+	if d.heedsMarks() {
+		seen = max(seen, d.now)
 	}
-	if !g.late(op) || seen > g.env.Present() {
+	if !g.late(d.Op) || seen > g.env.Present() {
 		return seen
 	}
-	return op.Beats // its stamp lifts its readers above the rest
+	return d.Beats // its stamp lifts its readers above the rest
 }
 
 // dateOf returns the least time for the version of a write without an ID. A loss would hide an earlier one.
@@ -98,40 +111,40 @@ func (g *Gateway) dateOf(op *Op) stamp.Time {
 }
 
 // timeOf returns the time for that version.
-func (g *Gateway) timeOf(op *Op) stamp.Time {
+func (g *Gateway) timeOf(d *dated) stamp.Time {
 	switch {
-	case op.version.Time != 0:
-		return op.version.Time
-	case op.yielding != nil:
-		return op.yielding.at
+	case d.version.Time != 0:
+		return d.version.Time
+	case d.yielding != nil:
+		return d.yielding.at
 	}
-	return max(g.pastOf(op)+aboveToken, min(op.top, g.ceiling(op))+1, g.dateOf(op))
+	return max(g.pastOf(d)+aboveToken, min(d.top, g.ceiling(d))+1, g.dateOf(d.Op))
 }
 
 // datedByArrival reports whether a write is late, and loses to all that its client can have made since.
-func (g *Gateway) datedByArrival(op *Op) bool {
-	waited := g.waited(op)
-	margin := g.timeOf(op) - (g.env.Now - min(waited, replica.MaxLateness))
-	return g.late(op) && margin <= max(maxMargin, waited/5)
+func (g *Gateway) datedByArrival(d *dated) bool {
+	waited := g.waited(d.Op)
+	margin := g.timeOf(d) - (g.env.Now - min(waited, replica.MaxLateness))
+	return g.late(d.Op) && margin <= max(maxMargin, waited/5)
 }
 
 // chooseVersion gives a write without an ID its version, unless it has one.
-func (g *Gateway) chooseVersion(op *Op) {
-	if op.version.Time != 0 {
+func (g *Gateway) chooseVersion(d *dated) {
+	if d.version.Time != 0 {
 		return
 	}
-	op.version = g.chosenIDs.next(g.timeOf(op))
-	line := lineOf(op)
-	line.dated = g.dateOf(op)
-	if op.Queued == 0 && op.Gap.Ago == 0 && g.env.Now-g.waited(op) > line.written {
+	d.version = g.chosenIDs.next(g.timeOf(d))
+	line := lineOf(d.Op)
+	line.dated = g.dateOf(d.Op)
+	if d.Queued == 0 && d.Gap.Ago == 0 && g.env.Now-g.waited(d.Op) > line.written {
 		line.sideBySide = nil
 	} else if len(line.sideBySide) == maxSideBySide {
 		line.sideBySide = slices.Delete(line.sideBySide, 0, maxSideBySide/2)
 	}
-	if last := len(line.sideBySide) - 1; op.SideBySide && (last < 0 || line.sideBySide[last] != op.version.Time) {
-		line.sideBySide = append(line.sideBySide, op.version.Time)
+	if last := len(line.sideBySide) - 1; d.SideBySide && (last < 0 || line.sideBySide[last] != d.version.Time) {
+		line.sideBySide = append(line.sideBySide, d.version.Time)
 	}
-	op.joinLine()
+	d.joinLine()
 }
 
 // joinLine has the later writes of a connection count this one among the earlier.

@@ -14,8 +14,9 @@ import (
 
 // lookups is that part of a read's progress.
 type lookups struct {
-	// marks are those that the round met. Their keys are indexes into the Op's.
-	marks []wire.KeyMark
+	// marks are those that round marksOf met. Their keys are indexes into the Op's.
+	marks   []wire.KeyMark
+	marksOf uint32
 	// commits has the records that the round asks for. Their keys follow the Op's
 	// own in progress.keys, in the same order.
 	commits []commitLookup
@@ -23,7 +24,7 @@ type lookups struct {
 	wanted map[keyspace.Shard][][]byte
 	// picked says that the request has the view for the next snapshot.
 	picked bool
-	// unapplied has the change that an Expire found only in a commit record.
+	// unapplied has the change that a write found only in a commit record.
 	unapplied *atomicWrite
 }
 
@@ -33,18 +34,13 @@ type commitLookup struct {
 }
 
 // heedsMarks reports whether the Op's reads must know what their keys hold.
-func (op *Op) heedsMarks() bool {
-	return op.reads() || op.Kind == Expire || op.Plain && op.deletes() && !op.Yielded() || op.readsVersions()
-}
+func (op *Op) heedsMarks() bool { return op.is(reads) || op.readsToo }
 
-// forCommits reports whether a part of a read asks for commit records.
-func (op *Op) forCommits(p *part) bool { return len(op.commits) > 0 && p.first >= len(op.Keys) }
-
-func (op *Op) absorbMarks(p *part, m *wire.Reply) {
+func (l *look) absorbMarks(p *part, m *wire.Reply) {
 	for _, mark := range m.Marks {
-		if op.heedsMarks() && mark.Key < p.end-p.first && !mark.Version.Less(op.request.Against) {
-			mark.Key = int(uint16(op.order[p.first+mark.Key]))
-			op.marks = append(op.marks, mark)
+		if l.heedsMarks() && mark.Key < p.end-p.first && !mark.Version.Less(l.request.Against) {
+			mark.Key = int(uint16(l.order[p.first+mark.Key]))
+			l.marks = append(l.marks, mark)
 		}
 	}
 }
@@ -63,57 +59,57 @@ func (g *Gateway) holdDecidingShards(op *Op, marks []wire.KeyMark) {
 	}
 }
 
-func (op *Op) absorbCommits(p *part, m *wire.Reply) {
+func (l *look) absorbCommits(p *part, m *wire.Reply) {
 	for i := range min(len(m.Values), p.end-p.first) {
-		found := &op.commits[p.first-len(op.Keys)+i]
+		found := &l.commits[p.first-len(l.Keys)+i]
 		found.Value = m.Values[i]
-		found.Bytes = op.keep(found.Bytes)
+		found.Bytes = l.keep(found.Bytes)
 	}
 }
 
-func (op *Op) commitOf(mark mvcc.Mark) *commitLookup {
-	i, asked := slices.BinarySearchFunc(op.commits, mark.CommitKey(), func(c commitLookup, key []byte) int { return bytes.Compare(c.key, key) })
+func (l *look) commitOf(mark mvcc.Mark) *commitLookup {
+	i, asked := slices.BinarySearchFunc(l.commits, mark.CommitKey(), func(c commitLookup, key []byte) int { return bytes.Compare(c.key, key) })
 	if !asked {
 		return nil
 	}
-	return &op.commits[i]
+	return &l.commits[i]
 }
 
 // askedFor reports whether the round has asked for a marked key's change.
-func (g *Gateway) askedFor(op *Op, m wire.KeyMark) bool {
-	_, wanted := slices.BinarySearchFunc(op.wanted[g.decidingShard(m.Mark)], op.Keys[m.Key], bytes.Compare)
-	return wanted && op.commitOf(m.Mark) != nil
+func (g *Gateway) askedFor(l *look, m wire.KeyMark) bool {
+	_, wanted := slices.BinarySearchFunc(l.wanted[g.decidingShard(m.Mark)], l.Keys[m.Key], bytes.Compare)
+	return wanted && l.commitOf(m.Mark) != nil
 }
 
 // wantMarkedKeys has the records' replicas return the changes of the keys that were marked.
-func (g *Gateway) wantMarkedKeys(op *Op) {
-	op.wanted = map[keyspace.Shard][][]byte{}
-	for _, m := range op.marks {
+func (g *Gateway) wantMarkedKeys(l *look) {
+	l.wanted = map[keyspace.Shard][][]byte{}
+	for _, m := range l.marks {
 		shard := g.decidingShard(m.Mark)
-		op.wanted[shard] = append(op.wanted[shard], op.Keys[m.Key])
+		l.wanted[shard] = append(l.wanted[shard], l.Keys[m.Key])
 	}
-	for shard, keys := range op.wanted {
+	for shard, keys := range l.wanted {
 		slices.SortFunc(keys, bytes.Compare)
-		op.wanted[shard] = slices.CompactFunc(keys, bytes.Equal)
+		l.wanted[shard] = slices.CompactFunc(keys, bytes.Equal)
 	}
 }
 
 // askForCommits makes the next round ask for the records of the marks that were met.
-func (g *Gateway) askForCommits(op *Op) {
-	op.forgetCommits()
-	op.parts = slices.DeleteFunc(op.parts, func(p part) bool { return p.end == 0 }) // see holdDecidingShards
-	for _, m := range op.marks {
-		op.commits = append(op.commits, commitLookup{key: m.CommitKey()})
+func (g *Gateway) askForCommits(l *look) {
+	l.forgetCommits()
+	l.parts = slices.DeleteFunc(l.parts, func(p part) bool { return p.end == 0 }) // see holdDecidingShards
+	for _, m := range l.marks {
+		l.commits = append(l.commits, commitLookup{key: m.CommitKey()})
 	}
-	slices.SortFunc(op.commits, func(a, b commitLookup) int { return bytes.Compare(a.key, b.key) })
-	op.commits = slices.CompactFunc(op.commits, func(a, b commitLookup) bool { return bytes.Equal(a.key, b.key) })
-	for i, c := range op.commits {
+	slices.SortFunc(l.commits, func(a, b commitLookup) int { return bytes.Compare(a.key, b.key) })
+	l.commits = slices.CompactFunc(l.commits, func(a, b commitLookup) bool { return bytes.Equal(a.key, b.key) })
+	for i, c := range l.commits {
 		mark, _ := mvcc.MarkOfCommit(c.key)
-		if shard := g.decidingShard(mark); i == 0 || shard != op.parts[len(op.parts)-1].shard {
-			op.parts = append(op.parts, part{shard: shard, first: len(op.keys)})
+		if shard := g.decidingShard(mark); i == 0 || shard != l.parts[len(l.parts)-1].shard {
+			l.parts = append(l.parts, part{shard: shard, first: len(l.keys), forCommits: true})
 		}
-		op.keys = append(op.keys, c.key)
-		op.parts[len(op.parts)-1].end = len(op.keys)
+		l.keys = append(l.keys, c.key)
+		l.parts[len(l.parts)-1].end = len(l.keys)
 	}
 }
 
@@ -126,41 +122,44 @@ func (g *Gateway) decidingShard(mark mvcc.Mark) keyspace.Shard {
 	return keyspace.Shard(int(mark.Shard) % g.env.Map.Shards)
 }
 
-func (op *Op) forgetCommits() {
-	if len(op.commits) > 0 {
-		op.parts = slices.DeleteFunc(op.parts, func(p part) bool { return op.forCommits(&p) })
-		op.keys, op.commits = op.keys[:len(op.Keys)], nil
+func (l *look) forgetCommits() {
+	if len(l.commits) > 0 {
+		l.parts = slices.DeleteFunc(l.parts, func(p part) bool { return p.forCommits })
+		l.keys, l.commits = l.keys[:len(l.Keys)], nil
 	}
 }
 
-// resolveMarks ends a round that met marks. It reports whether the Op's Results are
+// resolveMarks ends a round of reading. It reports whether the Op's Results are
 // complete, and otherwise has started another round.
-func (g *Gateway) resolveMarks(op *Op) bool {
-	verb, asked := op.request.Verb, len(op.commits) > 0
-	if verb == wire.Snapshot && !slices.ContainsFunc(op.marks, func(m wire.KeyMark) bool { return !g.askedFor(op, m) }) {
-		op.overlay()
+func (g *Gateway) resolveMarks(l *look) bool {
+	if len(l.marks) == 0 {
 		return true
 	}
-	g.askForCommits(op)
-	g.wantMarkedKeys(op)
-	if op.writes() {
+	verb, asked := l.request.Verb, len(l.commits) > 0
+	if verb == wire.Snapshot && !slices.ContainsFunc(l.marks, func(m wire.KeyMark) bool { return !g.askedFor(l, m) }) {
+		l.overlay()
+		return true
+	}
+	g.askForCommits(l)
+	g.wantMarkedKeys(l)
+	if l.is(writes) {
 		// Its time allowed for one round of reading. A busy key must not renew that for ever.
-		op.deadline = max(op.deadline, min(g.env.Mono, op.since+readLimit)+g.writeWait(op))
+		l.deadline = max(l.deadline, min(g.env.Mono, l.since+readLimit)+g.writeWait(l.Op))
 	}
 	switch {
 	case verb == wire.Snapshot:
 		// A later view could have other marks again, without end on a busy key.
-		g.startRound(op, wire.Snapshot)
+		g.startRound(l.Op, wire.Snapshot)
 	case verb == wire.Read:
-		g.startSnapshot(op)
-	case !asked && op.reads():
-		g.peekAtCommits(op)
+		g.startSnapshot(l)
+	case !asked && l.is(reads):
+		g.peekAtCommits(l)
 	case !asked:
 		// As in peekAtCommits, but a write also needs its key's latest version.
-		g.startRound(op, wire.Peek)
+		g.startRound(l.Op, wire.Peek)
 	default:
-		op.Token.Saw(&op.past, op.now)
-		g.startSnapshot(op)
+		l.Token.Saw(&l.past, l.now)
+		g.startSnapshot(l)
 	}
 	return false
 }
@@ -168,22 +167,22 @@ func (g *Gateway) resolveMarks(op *Op) bool {
 // peekAtCommits has a plain read's token pass the records that were acknowledged. It also
 // picks the view of the snapshot that follows. A later one would have marks that the read
 // has not met, and cost it another round for their records.
-func (g *Gateway) peekAtCommits(op *Op) {
-	op.Token.Saw(&op.past, op.now)
-	g.pickView(&op.Token, &op.request)
-	op.picked = true
-	g.startRound(op, wire.Peek)
-	for i := 0; !op.forCommits(&op.parts[i]); i++ {
-		op.parts[i].done = true
-		op.open--
+func (g *Gateway) peekAtCommits(l *look) {
+	l.Token.Saw(&l.past, l.now)
+	g.pickView(&l.Token, &l.request)
+	l.picked = true
+	g.startRound(l.Op, wire.Peek)
+	for i := 0; !l.parts[i].forCommits; i++ {
+		l.parts[i].done = true
+		l.open--
 	}
 }
 
 // overlay gives each marked key the value of its highest mark that has committed.
-func (op *Op) overlay() {
+func (l *look) overlay() {
 	decoded := map[*commitLookup][]Change{}
-	for _, m := range op.marks { // each key's are in ascending order
-		commit, result := op.commitOf(m.Mark), &op.Results[m.Key]
+	for _, m := range l.marks { // each key's are in ascending order
+		commit, result := l.commitOf(m.Mark), &l.Results[m.Key]
 		if !commit.Found && !commit.Doubtful {
 			continue
 		}
@@ -192,24 +191,24 @@ func (op *Op) overlay() {
 		}
 		// A record that was lost, or is damaged, leaves a miss.
 		change, changes := Change{Delete: true}, decoded[commit]
-		if i, ok := slices.BinarySearchFunc(changes, op.Keys[m.Key], func(ch Change, key []byte) int { return bytes.Compare(ch.Key, key) }); ok {
+		if i, ok := slices.BinarySearchFunc(changes, l.Keys[m.Key], func(ch Change, key []byte) int { return bytes.Compare(ch.Key, key) }); ok {
 			change = changes[i]
 		}
 		record := change.Record(m.Version)
 		if change.Retimes != nil && !result.yieldsTo(&record) {
 			continue
 		}
-		op.show(result, record)
-		if op.Kind == Expire {
-			op.unapplied = &atomicWrite{mark: m.Mark, changes: []Change{change}}
+		l.show(result, record)
+		if l.is(writes) {
+			l.unapplied = &atomicWrite{mark: m.Mark, changes: []Change{change}}
 		}
 		if result.Found && change.Withheld != 0 {
 			result.Value, result.Withheld = nil, change.Withheld
 		}
 	}
-	for i := range op.Results {
-		if op.Results[i].Found {
-			op.Results[i].Ticket = Ticket{}
+	for i := range l.Results {
+		if l.Results[i].Found {
+			l.Results[i].Ticket = Ticket{}
 		}
 	}
 }

@@ -32,38 +32,25 @@ const (
 // microsecond in between is for the message that was sent with that token.
 const aboveToken = 2
 
-// issueStamp dates a message just above its sender's token, which it first moves on. So the message
-// lies above the sender's past, and below every write and message that has the new token in its past.
-func (g *Gateway) issueStamp(op *Op) {
-	t := &op.Token
-	t.Now = max(t.Now+1, g.env.Now)
-	name := keyspace.Hash(fmt.Append(nil, g.chosenIDs.next(g.env.Now).Rand))
-	op.Stamp = token.MessageStamp{Cluster: t.Cluster, Time: t.Now + 1, Name: name}
-	g.finish(op, nil)
-}
-
 // SetStep gives a write the ID of a message's step.
 func (op *Op) SetStep(m token.MessageStamp, step int) {
 	op.ID, op.FixedVersion = stamp.Version{Time: m.Time, Rand: m.Name&^stepAndGap | uint64(step)<<mvcc.StepShift}, true
 }
 
 // messageVersion completes the ID of a message's write by what it writes.
-func (op *Op) messageVersion() stamp.Version {
-	content := op.ID.Rand + keyspace.Hash(op.Value)
-	if op.atomic != nil {
-		content += keyspace.Hash(op.atomic.commit)
-	}
-	for _, field := range []uint64{uint64(op.Kind), uint64(op.TTL), uint64(op.Revision)} {
+func (w *write) messageVersion() stamp.Version {
+	content := w.ID.Rand + keyspace.Hash(w.Value) + w.digest
+	for _, field := range []uint64{uint64(w.Kind), uint64(w.TTL), uint64(w.Revision)} {
 		content = (content + field) * 0x9e3779b97f4a7c15
 		content ^= content >> 32
 	}
-	return stamp.Version{Time: op.ID.Time, Rand: op.ID.Rand&^mvcc.ContentMask | content&mvcc.ContentMask}
+	return stamp.Version{Time: w.ID.Time, Rand: w.ID.Rand&^mvcc.ContentMask | content&mvcc.ContentMask}
 }
 
 // awaitsClock reports whether a message's write must wait for the clock to pass its session's
 // past. Its readers must be lifted above that, and since its version is lower, its stamp does so.
-func (g *Gateway) awaitsClock(op *Op) bool {
-	return op.FixedVersion && op.sentNow > max(op.ID.Time, g.env.Present())
+func (g *Gateway) awaitsClock(w *write) bool {
+	return w.FixedVersion && w.sentNow > max(w.ID.Time, g.env.Present())
 }
 
 var errEarly = fmt.Errorf("%w the message's time is ahead of this server's clock; nothing was written", ErrTryAgain)

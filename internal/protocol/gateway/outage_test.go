@@ -37,6 +37,7 @@ func TestANewcomerThatRefusesIsNoPartOfAQuorum(t *testing.T) {
 		} else {
 			op.since, op.deadline = l.env.Mono, l.env.Mono+l.readWait(op)
 			l.track(op)
+			l.bind(op)
 			l.startRound(op, wire.Snapshot)
 			l.Proceed()
 		}

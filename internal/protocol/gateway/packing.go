@@ -19,13 +19,14 @@ func (op *Op) Pack(packer *pack.Packer, scopes *topology.Scopes) {
 		op.compressible = true
 		return packer.Pack(value, pack.Audience(scopes.Of(key)))
 	}
-	switch {
-	case (op.Kind == Set || op.Kind == Fill) && len(op.Keys) == 1:
+	if !op.is(writes) {
+		return
+	}
+	if op.is(oneKey) && len(op.Keys) == 1 {
 		op.packed = one(op.Keys[0], op.Value)
-	case op.Kind == Atomic:
-		for i := range op.Changes {
-			op.Changes[i].Packed = one(op.Changes[i].Key, op.Changes[i].Value)
-		}
+	}
+	for i := range op.Changes {
+		op.Changes[i].Packed = one(op.Changes[i].Key, op.Changes[i].Value)
 	}
 }
 

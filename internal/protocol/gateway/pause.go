@@ -51,7 +51,7 @@ func (p *pauses) overtook(op *Op) bool {
 	return op.Pauses != 0 && op.Pauses != p.count+1 && op.lacksID()
 }
 
-func (op *Op) lacksID() bool { return op.writes() && op.Kind != Fill && op.ID == stamp.Version{} }
+func (op *Op) lacksID() bool { return op.is(writes) && !op.is(ticketed) && op.ID == stamp.Version{} }
 
 // justResumed reports whether the node may have yet to read what came during a pause.
 func (g *Gateway) justResumed() bool { return g.env.Mono-g.pauses.endedAt < shunFor }

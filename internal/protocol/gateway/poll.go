@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Poll asks one replica of each of the region's shards for its tally; see barrier.go.
@@ -11,24 +12,37 @@ type Poll struct {
 	done bool
 	// scopes is the table by which its shards were chosen.
 	scopes *topology.Scopes
+	// era is the latest that it has met.
+	era stamp.Time
 }
 
 // StartPoll begins one.
 func (g *Gateway) StartPoll() *Poll {
 	p := &Poll{scopes: g.env.Scopes}
-	op := &p.op
-	op.Kind, op.Done = tallying, func(*Op) { p.done = true }
-	for shard := range g.shardsInUse {
-		if g.env.Map.SetOf(shard).Has(g.home) {
-			op.parts = append(op.parts, part{shard: shard})
-		}
-	}
-	g.counts.Polls++
-	g.startInBackground(op)
-	op.deadline, op.request.Era = g.env.Mono+g.readWait(op), g.env.Era
-	g.startRound(op, wire.Tally)
+	p.op.Kind, p.op.Done = tallying, func(*Op) { p.done = true }
+	c := g.inBackground(&p.op).(*polling)
+	c.poll = p
+	c.start(g)
 	return p
 }
+
+type polling struct {
+	basic
+	poll *Poll
+}
+
+func (c *polling) start(g *Gateway) {
+	g.counts.Polls++
+	g.everyShard(c.Op)
+	c.deadline, c.request.Era = g.env.Mono+g.readWait(c.Op), g.env.Era
+	g.startRound(c.Op, wire.Tally)
+}
+
+func (c *polling) absorb(_ *Gateway, _ *part, m *wire.Reply) {
+	c.poll.era = max(c.poll.era, stamp.Time(m.Cursor))
+}
+
+func (c *polling) next(g *Gateway) { g.finish(c.Op, nil) }
 
 // Done reports whether the poll has ended.
 func (p *Poll) Done() bool { return p.done }
@@ -43,5 +57,5 @@ func (g *Gateway) Tally(p *Poll) wire.Reply {
 	if p.op.Err != nil || p.scopes != g.env.Scopes || p.op.Token.Restart > g.env.Restart {
 		return wire.Reply{Outcome: wire.Undecided}
 	}
-	return wire.Reply{Past: p.op.past, Now: p.op.now, Cursor: uint64(p.op.era)}
+	return wire.Reply{Past: p.op.past, Now: p.op.now, Cursor: uint64(p.era)}
 }

@@ -7,9 +7,12 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// startRetain renews the retention lease of every shard. The writes depend on nothing, and
+// retain renews the retention lease of every shard. The writes depend on nothing, and
 // the session takes nothing from them.
-func (g *Gateway) startRetain(op *Op) {
+type retain struct{ basic }
+
+func (c *retain) start(g *Gateway) {
+	op := c.Op
 	op.keys = append(op.keys, replica.LeaseKey)
 	for shard := range g.shardsInUse {
 		op.parts = append(op.parts, part{shard: shard, end: 1})
@@ -18,3 +21,5 @@ func (g *Gateway) startRetain(op *Op) {
 	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
 	g.startRound(op, wire.Write)
 }
+
+func (c *retain) next(g *Gateway) { g.finish(c.Op, nil) }

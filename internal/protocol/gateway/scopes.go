@@ -96,7 +96,7 @@ func (g *Gateway) checkScope(op *Op, key []byte) error {
 	switch set := table.Of(key); {
 	case table.Fences(key):
 		return fmt.Errorf("%w the scope of keys that begin with %q is being changed; nothing was done", ErrTryAgain, table.Change.Prefix)
-	case op.Kind == Atomic && set != table.Of(op.Keys[0]):
+	case op.is(writes) && set != table.Of(op.Keys[0]):
 		// A change does not wait for nodes without replicas, so this one's table may be old.
 		if g.justResumed() || g.CutOff() {
 			return errScopesUnsure

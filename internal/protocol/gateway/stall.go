@@ -53,15 +53,15 @@ func (g *Gateway) gaveSinceStall(v stamp.Version) bool {
 // hides reports whether the record that a key shows would hide a write that yields. The key's
 // highest version will not do: that may be invisible yet, or never commit. Readers of the
 // write's other keys learn of the record's version only by a stamp, so it must not lead.
-func (g *Gateway) hides(op *Op, shown *mvcc.Record) bool {
-	return shown != nil && op.mayLieBelow(shown.Flags&mvcc.Dead != 0) &&
-		shown.Version.Time > op.yielding.at+1 && (len(op.Keys) == 1 || shown.Version.Time <= g.env.Now)
+func (g *Gateway) hides(d *dated, shown *mvcc.Record) bool {
+	return shown != nil && d.mayLieBelow(shown.Flags&mvcc.Dead != 0) &&
+		shown.Version.Time > d.yielding.at+1 && (len(d.Keys) == 1 || shown.Version.Time <= g.env.Now)
 }
 
 // endYield makes a write depend on what hides it, so that no view has it without that.
-func (g *Gateway) endYield(op *Op) {
-	op.Token.Saw(&op.past, op.now)
-	op.Results[0].Found = op.yielding.found
+func (g *Gateway) endYield(w *write) {
+	w.Token.Saw(&w.past, w.now)
+	w.Results[0].Found = w.yielding.found
 }
 
 // yielding is what a write keeps from a first round that found one which it may undo.
@@ -76,22 +76,22 @@ type yielding struct {
 
 // yield has such a write look again at the next tick, or refuses it. A write must lie above what
 // it has read. So a delete first ends its reading, and others that read cannot wait.
-func (g *Gateway) yield(op *Op) {
-	if op.Kind == Outbid || op.heedsMarks() && op.Kind != Del {
-		g.refuse(op, errOvertaken)
+func (g *Gateway) yield(w *write) {
+	if w.readsToo && !w.is(erases) {
+		g.refuse(w.Op, errOvertaken)
 		return
 	}
-	if op.yielding == nil {
-		s, arrived := g.stallOf(op)
-		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: g.timeOf(op), until: s.to + yieldFor, found: op.Results[0].Found}
-		op.deadline, op.Outlines = max(op.deadline, op.yielding.until+g.writeWait(op)), true
+	if w.yielding == nil {
+		s, arrived := g.stallOf(w.Op)
+		w.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: g.timeOf(&w.dated), until: s.to + yieldFor, found: w.Results[0].Found}
+		w.deadline, w.Outlines, w.yielded = max(w.deadline, w.yielding.until+g.writeWait(w.Op)), true, true
 	}
-	if g.env.Mono > op.yielding.until {
-		g.refuse(op, errOvertaken)
+	if g.env.Mono > w.yielding.until {
+		g.refuse(w.Op, errOvertaken)
 		return
 	}
-	op.beginAgain(errOvertaken)
+	w.beginAgain(errOvertaken)
 }
 
 // Yielded reports whether a write has waited for its key to be written again.
-func (op *Op) Yielded() bool { return op.writes() && op.yielding != nil }
+func (op *Op) Yielded() bool { return op.yielded }

@@ -28,7 +28,7 @@ const (
 
 // readsVersions reports whether a write begins with such a read.
 func (op *Op) readsVersions() bool {
-	return op.FixedVersion || op.ID.Time != 0 && op.Kind != Fill && op.version.Time <= op.Follows
+	return op.FixedVersion || op.ID.Time != 0 && op.version.Time <= op.Follows
 }
 
 func (g *Gateway) readVersions(op *Op) {
@@ -39,15 +39,15 @@ func (g *Gateway) readVersions(op *Op) {
 }
 
 // standing judges the write by the version that one of its keys has.
-func (op *Op) standing(found stamp.Version) standing {
-	own := op.version
+func (w *write) standing(found stamp.Version) standing {
+	own := w.version
 	made := found == own || mvcc.OfLaterStep(found, own)
-	known := op.sentNow >= own.Time
+	known := w.sentNow >= own.Time
 	switch {
 	case found.Less(own):
 		return open
-	case !op.FixedVersion:
-		if found != own && found.Time <= op.Follows {
+	case !w.FixedVersion:
+		if found != own && found.Time <= w.Follows {
 			return superseded
 		}
 		return open
@@ -60,26 +60,26 @@ func (op *Op) standing(found stamp.Version) standing {
 }
 
 // settleByVersions reports whether what the read found has ended the Op.
-func (g *Gateway) settleByVersions(op *Op) (ended bool) {
+func (g *Gateway) settleByVersions(w *write) (ended bool) {
 	worst := repeated
-	for i := range op.Results {
-		worst = max(worst, op.standing(op.Results[i].Version))
+	for i := range w.Results {
+		worst = max(worst, w.standing(w.Results[i].Version))
 	}
 	if worst == open {
 		return false
 	}
-	op.Token.Saw(&op.past, op.now)
+	w.Token.Saw(&w.past, w.now)
 	switch {
 	case worst == repeated: // another copy would count as a new write against later fills
-		g.finish(op, nil)
-	case !op.FixedVersion:
-		g.finish(op, g.badID("ID is older than a plain write ahead of it on this connection"))
-	case op.Kind == Del || op.Revision != 0:
+		g.finish(w.Op, nil)
+	case !w.FixedVersion:
+		g.finish(w.Op, g.badID("ID is older than a plain write ahead of it on this connection"))
+	case w.is(erases) || w.Revision != 0:
 		// It still tells that the row has changed. It is logged behind the write that beats it.
-		op.verdict = errSuperseded
+		w.verdict = errSuperseded
 		return false
 	default:
-		g.finish(op, errSuperseded)
+		g.finish(w.Op, errSuperseded)
 	}
 	return true
 }

@@ -20,7 +20,7 @@ type refusers map[keyspace.Shard]stamp.Time
 
 // noteRefuser takes a part that was refused, or whose group is out.
 func (g *Gateway) noteRefuser(op *Op, p *part) {
-	if op.Kind != Atomic || !op.request.Step.Marks() {
+	if !op.request.Step.Marks() {
 		return
 	}
 	if g.refusers == nil {
@@ -38,14 +38,14 @@ func (g *Gateway) refusedLately(shard keyspace.Shard) bool {
 }
 
 // startTrial reports whether an atomic write has begun with a round of trials.
-func (g *Gateway) startTrial(op *Op) bool {
+func (g *Gateway) startTrial(c *atomic) bool {
 	if len(g.refusers) == 0 {
 		return false
 	}
-	g.listWrites(op, wire.TrialStep)
-	op.parts = slices.DeleteFunc(op.parts, func(p part) bool { return !g.refusedLately(p.shard) })
-	if len(op.parts) > 0 {
-		g.sendStep(op)
+	g.listWrites(c.Op, c.atomicWrite, wire.TrialStep)
+	c.parts = slices.DeleteFunc(c.parts, func(p part) bool { return !g.refusedLately(p.shard) })
+	if len(c.parts) > 0 {
+		g.sendStep(c.Op)
 	}
-	return len(op.parts) > 0
+	return len(c.parts) > 0
 }

@@ -25,14 +25,14 @@ type turns struct {
 
 // takeTurn reports whether a write may begin. One that may not keeps its time while it
 // waits, for as long as those ahead of it succeed. One that begins again keeps its turn.
-func (g *Gateway) takeTurn(op *Op) bool {
-	if op.Kind != Atomic || op.Plain || op.atomic.hasTurn {
+func (g *Gateway) takeTurn(c *atomic) bool {
+	if c.Plain || c.hasTurn {
 		return true
 	}
-	for _, change := range op.atomic.changes {
+	for _, change := range c.changes {
 		if g.turns.underWay[keyspace.Hash(change.Key)] >= maxTurns {
 			if !g.turns.failing {
-				op.deadline = min(g.env.Mono, op.since+maxWriteQueueing) + g.writeWait(op)
+				c.deadline = min(g.env.Mono, c.since+maxWriteQueueing) + g.writeWait(c.Op)
 			}
 			return false
 		}
@@ -40,19 +40,19 @@ func (g *Gateway) takeTurn(op *Op) bool {
 	if g.turns.underWay == nil {
 		g.turns.underWay = map[uint64]int{}
 	}
-	for _, change := range op.atomic.changes {
+	for _, change := range c.changes {
 		g.turns.underWay[keyspace.Hash(change.Key)]++
 	}
-	op.atomic.hasTurn = true
+	c.hasTurn = true
 	return true
 }
 
 // endTurn takes an Op that is about to end.
-func (g *Gateway) endTurn(op *Op, err error) {
-	if op.Kind != Atomic || !op.atomic.hasTurn {
+func (g *Gateway) endTurn(c *atomic, err error) {
+	if !c.hasTurn {
 		return
 	}
-	for _, change := range op.atomic.changes {
+	for _, change := range c.changes {
 		hash := keyspace.Hash(change.Key)
 		if g.turns.underWay[hash] >= maxTurns {
 			g.turns.failing = errors.Is(err, ErrTryAgain)

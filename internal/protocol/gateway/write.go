@@ -9,89 +9,154 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// How the gateway fixes the version of a write.
+// write is what the commands share that give keys a version. It takes the rounds that must come
+// first, if any, and then fixes that version. Its methods report true once the command is to write.
+type write struct {
+	dated
+	// sentNow is Token.Now as the client sent it, and so the same in every copy.
+	sentNow stamp.Time
+	// digest tells apart the writes of one ID, by what they write besides Value.
+	digest uint64
+	// ttlFrom is when the TTL of a write without an ID begins.
+	ttlFrom stamp.Time
+	// tooLateAt, unless zero, is when a write with an ID is refused, since a TTL has ended.
+	tooLateAt stamp.Time
+	// mustYield says that a delete is to yield once it has read its key.
+	mustYield bool
+	// verdict is its answer once it has been logged.
+	verdict error
+}
+
+func (w *write) check(*Gateway) error {
+	w.sentNow, w.writeBytes, w.readsToo = w.Token.Now, len(w.Value), w.Plain && w.deletes()
+	return nil
+}
+
+func (w *write) admit(g *Gateway) (final bool, err error) {
+	return g.admitWrite(w, ifLarge(w.writeBytes))
+}
+
+// enter gives the write its version, if no round can change that.
+func (w *write) enter(g *Gateway) {
+	if w.SideBySide {
+		g.chooseVersion(&w.dated) // now, since their rounds may end in any order
+		return
+	}
+	w.version = w.versionByID()
+	w.joinLine()
+}
+
+// begin is for the command's start.
+func (w *write) begin(g *Gateway) (ready bool) {
+	w.enter(g)
+	var read [][]byte
+	if w.readsToo = w.Plain && w.deletes() || w.readsVersions(); w.readsToo {
+		read, w.readsToo = w.Keys, !w.yielded
+	}
+	switch {
+	case !g.plan(w.Op, read):
+	case g.needsGuard(w.Op) || w.yielded || w.Plain && !w.deletes():
+		w.peekBlind(g)
+	case w.readsVersions():
+		g.readVersions(w.Op)
+	case w.Plain:
+		g.startRound(w.Op, wire.Peek)
+	default:
+		return g.fixVersion(w)
+	}
+	return false
+}
+
+// looked is for its next, after any round but a write.
+func (w *write) looked(g *Gateway) (ready bool) {
+	if !w.goesOn(g) {
+		return false
+	}
+	if w.readsVersions() && w.request.Verb != wire.Peek {
+		return g.fixVersion(w)
+	}
+	if w.yielded {
+		g.endYield(w)
+	}
+	if w.readsToo {
+		w.Token.Saw(&w.past, w.now)
+	}
+	switch {
+	case w.mustYield && !w.yielded:
+		w.forgetCommits()
+		g.yield(w)
+	case w.readsVersions():
+		g.startSnapshot(&w.look)
+	default:
+		return g.fixVersion(w)
+	}
+	return false
+}
+
+// acknowledge ends a write of one key, which its replica has confirmed.
+func (w *write) acknowledge(g *Gateway) {
+	t, req := &w.Token, &w.request
+	t.Now = max(t.Now, req.Record.Version.Time, req.Retiming.Time)
+	if w.wrote.Safe != 0 {
+		w.wrote.Tag = token.TagOf(keyspace.Hash(w.Keys[0]))
+		t.Wrote(w.wrote)
+	}
+	g.finish(w.Op, w.verdict)
+}
 
 // versionByID returns the version of a write with an ID, and zero for any other. It depends
 // only on what the client sent.
-func (op *Op) versionByID() stamp.Version {
+func (w *write) versionByID() stamp.Version {
 	switch {
-	case op.Kind == Fill || op.ID == stamp.Version{}:
+	case w.ID == stamp.Version{}:
 		return stamp.Version{}
-	case op.FixedVersion:
-		return op.messageVersion()
+	case w.FixedVersion:
+		return w.messageVersion()
 	}
-	version := stamp.Version{Time: max(op.ID.Time, op.sentNow+aboveToken), Rand: op.ID.Rand}
-	if op.atomic != nil { // writes that were given one ID must not share a commit record
-		version.Rand += keyspace.Hash(op.atomic.commit)
-	}
-	return version
+	return stamp.Version{Time: max(w.ID.Time, w.sentNow+aboveToken), Rand: w.ID.Rand + w.digest}
 }
 
-// startWrite sends a write's first copy. One without an ID gets its version now.
-func (g *Gateway) startWrite(op *Op) {
-	if g.pauses.overtook(op) {
+// fixVersion readies a write's first copy, or ends the Op and reports false. One without an ID gets its version now.
+func (g *Gateway) fixVersion(w *write) bool {
+	if g.pauses.overtook(w.Op) {
 		g.counts.Refusals++
-		g.finish(op, errPaused)
-		return
+		g.finish(w.Op, errPaused)
+		return false
 	}
-	version := op.version
-	if op.ID == (stamp.Version{}) {
-		g.chooseVersion(op)
-		version, op.ttlFrom = op.version, max(op.version.Time, g.env.Now)
-		op.sentNow = max(op.sentNow, min(op.Token.Now, g.env.Present()))
-	} else if err := g.checkAge("ID", op.ID.Time); err != nil {
-		g.finish(op, err)
-		return
-	} else if op.outlived(g.beforeWait(op)) {
-		g.finish(op, g.expiredID())
-		return
+	version := w.version
+	if w.ID == (stamp.Version{}) {
+		g.chooseVersion(&w.dated)
+		version, w.ttlFrom = w.version, max(w.version.Time, g.env.Now)
+		w.sentNow = max(w.sentNow, min(w.Token.Now, g.env.Present()))
+	} else if err := g.checkAge("ID", w.ID.Time); err != nil {
+		g.finish(w.Op, err)
+		return false
+	} else if w.tooLateAt != 0 && w.tooLateAt <= g.beforeWait(w.Op) {
+		g.finish(w.Op, g.expiredID())
+		return false
 	}
-	if g.precedesUnheardEra(&op.Token, version.Time) {
-		g.finish(op, g.badID("ID or ticket is too old"))
-		return
+	if g.precedesUnheardEra(&w.Token, version.Time) {
+		g.finish(w.Op, g.badID("ID or ticket is too old"))
+		return false
 	}
-	if op.readsVersions() && g.settleByVersions(op) {
-		return
+	if w.readsVersions() && g.settleByVersions(w) {
+		return false
 	}
-	op.prepareToWrite()
-	if op.sentNow > version.Time {
-		op.request.Above = op.sentNow // see awaitsClock
+	w.prepareToWrite()
+	if w.sentNow > version.Time {
+		w.request.Above = w.sentNow // see awaitsClock
 	}
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
-	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
-	switch op.Kind {
-	case Atomic:
-		g.startAtomic(op, version)
-	case Expire:
-		op.retiming = &retiming{id: version, target: op.Results[0]}
-		g.startRetime(op)
-	default:
-		g.startSingle(op, version)
-	}
+	w.deadline = max(w.deadline, g.env.Mono+g.writeWait(w.Op))
+	return true
 }
 
 // prepareToWrite leaves the rounds of reading behind.
-func (op *Op) prepareToWrite() {
-	op.forgetCommits()
-	op.request.Cut = op.Token.Past()
-}
-
-func (g *Gateway) startSingle(op *Op, version stamp.Version) {
-	change := Change{Value: op.Value, Packed: g.vetPacked(op, op.Keys[0], op.Value, op.packed), TTL: op.TTL, Delete: op.Kind == Del}
-	record := change.Record(version)
-	if record.Expires != 0 {
-		record.Expires -= op.ttlSpent(version)
-		if record.Expires <= g.beforeWait(op) {
-			g.finish(op, g.expiredID())
-			return
-		}
-	}
-	mvcc.SetRevision(&record, op.Revision)
-	op.request.Record = record
-	g.startRound(op, wire.Write)
+func (w *write) prepareToWrite() {
+	w.forgetCommits()
+	w.request.Cut = w.Token.Past()
 }
 
 // beforeWait returns the time by which a write's TTL is judged. Its wait for its past is no fault of its ID.
@@ -101,17 +166,10 @@ func (g *Gateway) expiredID() error {
 	return g.badID("ID is so old that the write has already expired")
 }
 
-// outlived reports whether an atomic write that MustLive has a TTL which has ended.
-func (op *Op) outlived(now stamp.Time) bool {
-	return op.MustLive && op.ID.Time != 0 && slices.ContainsFunc(op.atomic.changes, func(ch Change) bool {
-		return ch.TTL != 0 && op.ID.Time+ch.TTL <= now
-	})
-}
-
 // ttlSpent returns how much of a TTL has passed by the write's version, since it counts from the ID.
 // With none it counts from when the version was chosen, so this may be negative.
-func (op *Op) ttlSpent(version stamp.Version) stamp.Time {
-	return version.Time - cmp.Or(op.ID.Time, op.ttlFrom)
+func (w *write) ttlSpent(version stamp.Version) stamp.Time {
+	return version.Time - cmp.Or(w.ID.Time, w.ttlFrom)
 }
 
 func (g *Gateway) checkAge(what string, at stamp.Time) error {
@@ -133,4 +191,9 @@ func (g *Gateway) badID(reason string) error {
 // own session, and replicas are told only of eras that the node knows.
 func (g *Gateway) precedesUnheardEra(t *token.Token, version stamp.Time) bool {
 	return t.Era > g.env.Era && version < t.Era && t.Era <= g.env.Now
+}
+
+// deletes reports whether the Op deletes a key.
+func (op *Op) deletes() bool {
+	return op.is(erases) || slices.ContainsFunc(op.Changes, func(ch Change) bool { return ch.Delete })
 }

@@ -70,15 +70,6 @@ func (g *Gateway) coverToken(t *token.Token, req *wire.Request) (until stamp.Vec
 	return until
 }
 
-func (g *Gateway) startSnapshot(op *Op) {
-	if op.picked {
-		op.until, op.picked = g.coverToken(&op.Token, &op.request), false
-	} else {
-		op.until = g.pickView(&op.Token, &op.request)
-	}
-	g.startRound(op, wire.Snapshot)
-}
-
 // WriteAfter returns the request of a write that depends on an admitted token's whole past.
 func (g *Gateway) WriteAfter(t *token.Token) *wire.Request {
 	req := &wire.Request{Verb: wire.Write}

@@ -1,9 +1,47 @@
 package gateway
 
 import (
+	"errors"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
+
+// scan lists one page of one shard.
+type scan struct{ basic }
+
+var errCursor = errors.New("ERR invalid cursor")
+
+func (c *scan) check(g *Gateway) error {
+	if !isCursor(c.Cursor) || !g.lists(uint64(ScanShard(c.Cursor))) {
+		return errCursor
+	}
+	return nil
+}
+
+func (c *scan) start(g *Gateway) {
+	c.parts = append(c.parts, part{shard: ScanShard(c.Cursor)})
+	if g.plan(c.Op, nil) {
+		c.request.Cursor = scanPosition(c.Cursor)
+		g.startRound(c.Op, wire.List)
+	}
+}
+
+func (c *scan) absorb(g *Gateway, p *part, m *wire.Reply) {
+	for i := range m.Values {
+		c.Results = append(c.Results, Result{Found: !m.Values[i].Hint, Value: c.keep(m.Values[i].Bytes)})
+	}
+	c.Cursor = ScanCursor(p.shard, m.Cursor)
+	if m.Cursor == 0 {
+		c.Cursor = ScanCursor(g.nextListed(int(p.shard)+1), 0)
+	}
+}
+
+func (c *scan) next(g *Gateway) {
+	c.Token.Saw(&c.past, c.now)
+	g.finish(c.Op, nil)
+}
 
 // An Op's cursor stays below 2^53, since some clients keep it in a float. From the top, it
 // has the shard's low bits, the shard's other bits, and a replica's cursor.

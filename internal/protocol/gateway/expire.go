@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// An Expire reads its key, and then retimes the version that it found; see package
+// mvcc. It may have to read again, but its first read fixes its target, its ID and its
+// deadline. So however late it is made, it touches no later value and undoes no later change.
+
+// longAgo is the expiry of a value that is ended at once, on any clock.
+const longAgo stamp.Time = 1
+
+// retiming is what an Expire keeps from its first read.
+type retiming struct {
+	id     stamp.Version
+	target Result
+	// applied says that the target was only in a commit record, and has been sent to its key.
+	applied bool
+}
+
+type expire struct {
+	write
+	retiming *retiming
+}
+
+func (c *expire) check(g *Gateway) error {
+	err := c.write.check(g)
+	c.readsToo = true
+	return err
+}
+
+func (c *expire) admit(g *Gateway) (final bool, err error) {
+	return g.admitWrite(&c.write, ifLarge(c.Transfer))
+}
+
+func (c *expire) start(g *Gateway) {
+	if c.enter(g); !g.plan(c.Op, c.Keys) {
+		return
+	}
+	c.request.Versions = true
+	if c.unapplied != nil && !c.retiming.applied {
+		c.request.MaxValue = 0
+	}
+	c.unapplied = nil
+	if c.Plain {
+		g.startRound(c.Op, wire.Fresh)
+	} else {
+		g.startRound(c.Op, wire.Read)
+	}
+}
+
+func (c *expire) next(g *Gateway) {
+	switch verb := c.request.Verb; {
+	case verb == wire.Write:
+		c.acknowledge(g)
+	case !c.goesOn(g):
+	case verb == wire.Peek:
+		c.Token.Saw(&c.past, c.now)
+		g.startSnapshot(&c.look)
+	case c.readsVersions():
+		c.aim(g)
+	default:
+		c.Token.Saw(&c.past, c.now)
+		c.found(g)
+	}
+}
+
+func (c *expire) retake(g *Gateway) {
+	if c.request.Verb == wire.Write {
+		c.again(errUnacked)
+	} else {
+		c.look.retake(g)
+	}
+}
+
+// aim fixes the change's target and its ID, and sends it.
+func (c *expire) aim(g *Gateway) {
+	if g.fixVersion(&c.write) {
+		c.retiming = &retiming{id: c.version, target: c.Results[0]}
+		c.send(g)
+	}
+}
+
+// found follows the read.
+func (c *expire) found(g *Gateway) {
+	found := &c.Results[0]
+	switch {
+	case found.retained && c.retiming == nil:
+		c.aim(g) // the value may be elsewhere, and must be deleted there
+	case !found.Found, c.retiming == nil && found.Expires == 0 && c.TTL == 0 && c.Deadline == 0:
+		c.answer(g)
+	case c.retiming == nil:
+		// The change repeats the value, and so is as large a write.
+		if size := len(found.Value) + found.Withheld; size > largeBytes {
+			c.Transfer = size
+		}
+		c.aim(g)
+	case found.Version == c.retiming.target.Version:
+		*found = c.retiming.target
+		c.prepareToWrite()
+		c.send(g)
+	default: // it counts as made just before the write that has replaced its target
+		*found = c.retiming.target
+		c.answer(g)
+	}
+}
+
+// again holds an Expire, to begin again at the next tick. It lacks room, or else a
+// replica lacks the value which was read, as that may still be in a commit record.
+func (c *expire) again(why error) {
+	c.Token.Saw(&c.past, c.now)
+	c.beginAgain(why)
+}
+
+func (c *expire) send(g *Gateway) {
+	if !g.admitLarge(c.Op, ifLarge(c.Transfer)) {
+		c.unapplied = nil
+		c.again(errLargeWrites)
+		return
+	}
+	c.applyTarget(g)
+	id, expires := c.retiming.id, c.Deadline
+	if c.TTL != 0 {
+		expires = id.Time + c.TTL
+	}
+	if expires != 0 && expires <= id.Time {
+		expires = longAgo
+	}
+	c.request.Step, c.request.Retiming = wire.RetimeStep, id
+	c.request.Record = mvcc.Record{Version: c.retiming.target.Version, Expires: expires}
+	if !c.retiming.target.Found {
+		c.request.Record = mvcc.Retimed(c.retiming.target.outline, id, 0)
+	}
+	g.startRound(c.Op, wire.Write)
+}
+
+// applyTarget gives the key a value that is only in a commit record. The atomic write's
+// gateway may be paused, and a finisher would come later than an Expire may wait.
+func (c *expire) applyTarget(g *Gateway) {
+	a := c.unapplied
+	if a == nil || c.retiming.applied || a.changes[0].Withheld != 0 {
+		return
+	}
+	change := &a.changes[0]
+	change.Key, change.Value, c.retiming.applied = bytes.Clone(change.Key), bytes.Clone(change.Value), true
+	g.apply(a, c.Token)
+}
