@@ -64,6 +64,7 @@ func (g *Gateway) excuse(late stamp.Time) {
 
 // Expire refuses the Ops whose time is up.
 func (g *Gateway) Expire() {
+	g.takeOwnReplies()
 	g.expireAt = stamp.Never
 	for _, op := range g.ops {
 		switch {

@@ -17,9 +17,8 @@ func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
 // Submit starts an operation.
 func (n *Node) Submit(op *gateway.Op) {
 	n.busyAt = n.env.Mono
-	if n.gateway.Submit(op) {
-		n.proceed()
-	}
+	n.gateway.Submit(op)
+	n.proceed()
 }
 
 // proceed takes every call as far as it can go now. It ends each method that may have moved one.
