@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // cutWithin is how long the regional cut of idle nodes may trail the network.
-const cutWithin = replica.IdleBeat + 10*ms
+const cutWithin = nodeview.IdleBeat + 10*ms
 
 // The last node of the second region has no replica.
 func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
@@ -19,7 +19,7 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 		w.runFor(second)
 		arrivesWithin := func(m *machine) stamp.Time {
 			if m == west[3] {
-				return 3 * replica.IdleBeat
+				return 3 * nodeview.IdleBeat
 			}
 			return cutWithin
 		}

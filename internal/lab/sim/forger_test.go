@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -215,7 +215,7 @@ func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
 				for i := range 40 {
 					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
 					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
-					w.askWithin(promptly+2*replica.IdleBeat, wrote) // it waits for its past
+					w.askWithin(promptly+2*nodeview.IdleBeat, wrote) // it waits for its past
 					read := &call{m: pick(w.dice, w.regions[0]...), keys: wrote.keys, session: newSession(), op: node.Op{Plain: true}}
 					if w.askWithin(5*ms, read); read.got[0] != wrote.write.number {
 						w.failf("%v missed w%d", read, wrote.write.number)

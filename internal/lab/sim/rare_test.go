@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -28,7 +29,7 @@ func TestAClaimedTimeInAnOutageHarmsNoReader(t *testing.T) {
 
 // Replicas resume once their ceilings have passed, so the outage's length goes by when they stop.
 func TestAClaimedTimeInAShortOutageHarmsNoReader(t *testing.T) {
-	for after := stamp.Time(0); after < replica.CeilingLead; after += 80 * ms {
+	for after := stamp.Time(0); after < nodeview.CeilingLead; after += 80 * ms {
 		t.Run(fmt.Sprint(after.Duration()), func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, overlookCuts, func(w *world) {
 				w.runFor(second + after)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -77,7 +78,7 @@ func TestTheFirstReleaseKeepsItsValuesIfItWasOnlyKilled(t *testing.T) {
 
 // The first release journalled a watermark only with each ceiling, and so not the reader's time.
 func TestTheLastReadersOfTheFirstReleaseOutliveTheUpgrade(t *testing.T) {
-	for ran := second; ran < second+replica.CeilingLead; ran += 100 * ms {
+	for ran := second; ran < second+nodeview.CeilingLead; ran += 100 * ms {
 		t.Run(ran.Duration().String(), func(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 				w.runFor(ran)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -72,7 +73,7 @@ func (w *world) overdue(c *call) bool {
 	if c.op.Kind != node.Expire {
 		return c.late(w.now)
 	}
-	return w.now-c.start > w.targetWithin(c)+w.writeWait()+writeQueueWithin+topology.Replicas*replica.MaxHold
+	return w.now-c.start > w.targetWithin(c)+w.writeWait()+writeQueueWithin+topology.Replicas*nodeview.MaxHold
 }
 
 // knownRetimings returns the changes of TTL that a session's reads must reflect.

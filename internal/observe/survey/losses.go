@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -16,7 +16,7 @@ import (
 
 // Loss is what some shards lost in one event. Its times cover those of all of them.
 type Loss struct {
-	replica.Loss
+	recovery.Loss
 	Shards []keyspace.Shard `json:"shards"`
 	Text   string           `json:"text"`
 }

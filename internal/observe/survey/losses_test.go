@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -17,9 +17,9 @@ func TestLossesAreSummedUpByEvent(t *testing.T) {
 		for i, held := range report.Replicas {
 			switch at := now + stamp.Time(held.Shard)*stamp.Millisecond; held.Shard {
 			case 3, 4, 5, 9:
-				report.Replicas[i].Losses = []replica.Loss{{Origin: 1, At: at, From: at - hour, DroppedAt: at}}
+				report.Replicas[i].Losses = []recovery.Loss{{Origin: 1, At: at, From: at - hour, DroppedAt: at}}
 			case 20:
-				report.Replicas[i].Losses = []replica.Loss{{Origin: 1, At: at - hour, From: at - 3*hour, Until: at - 2*hour}}
+				report.Replicas[i].Losses = []recovery.Loss{{Origin: 1, At: at - hour, From: at - 3*hour, Until: at - 2*hour}}
 			}
 		}
 	}
@@ -40,7 +40,7 @@ func TestVerdictGivesEachCauseOnce(t *testing.T) {
 	}
 	for i := 1; i <= 3; i++ {
 		s.Reports[topology.MakeID(0, i)].Verdict.Everywhere = "LOST a region was retired"
-		s.Reports[topology.MakeID(1, i)].Verdict.Shards = map[keyspace.Shard]replica.Loss{7: {}}
+		s.Reports[topology.MakeID(1, i)].Verdict.Shards = map[keyspace.Shard]recovery.Loss{7: {}}
 	}
 	if text := s.Verdict(); strings.Count(text, "LOST a region was retired") != 1 || strings.Count(text, "shard 7 cannot find the token's past") != 1 {
 		t.Errorf("the text is:\n%s", text)

@@ -3,7 +3,7 @@ package gateway
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -17,7 +17,7 @@ func lostBecause(format string, args ...any) error {
 }
 
 func (g *Gateway) lostInShard(shard keyspace.Shard, reply *wire.Reply) error {
-	loss := replica.LossIn(reply)
+	loss := recovery.LossIn(reply)
 	return lostBecause("shard %d %s", shard, loss.Describe(g.regionName(loss.Origin)))
 }
 
@@ -25,7 +25,7 @@ func (g *Gateway) lostInShard(shard keyspace.Shard, reply *wire.Reply) error {
 func (g *Gateway) lostInRetirement(past *stamp.Vector) error {
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if g.env.Sealed&(1<<r) != 0 && past[r] > g.env.Final[r] {
-			return lostBecause("region %s was retired, and all shards lost its writes after %s", g.regionName(r), replica.Date(g.env.Final[r]))
+			return lostBecause("region %s was retired, and all shards lost its writes after %s", g.regionName(r), recovery.Date(g.env.Final[r]))
 		}
 	}
 	return errLost
@@ -33,15 +33,15 @@ func (g *Gateway) lostInRetirement(past *stamp.Vector) error {
 
 func lostInRestore(t *token.Token) error {
 	return lostBecause("no node has a record of the token's history, last used at %s; disks were restored from a backup, or a region was retired",
-		replica.Date(t.Now))
+		recovery.Date(t.Now))
 }
 
 func lostInOldRestart(t *token.Token) error {
-	return lostBecause("the token was last used at %s, before more restarts than the cluster remembers", replica.Date(t.Now))
+	return lostBecause("the token was last used at %s, before more restarts than the cluster remembers", recovery.Date(t.Now))
 }
 
 func (g *Gateway) lostBeforeEra() error {
-	return lostBecause("the token is ahead of the clock, which began again with the data loss of %s", replica.Date(g.env.Era))
+	return lostBecause("the token is ahead of the clock, which began again with the data loss of %s", recovery.Date(g.env.Era))
 }
 
 var errClosed = fmt.Errorf("%w this region is being retired; use another", ErrTryAgain)

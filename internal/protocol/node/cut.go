@@ -91,7 +91,7 @@ func (n *regionalCut) gatherReach(i int, starved uint8) {
 		m.Shards = append(m.Shards, s.Shard())
 		m.Watermark.Limit(&reach)
 		m.Gap.Merge(&gap)
-		s.AddRefusedBeyondCut(&m.Refused)
+		s.Gate().AddRefusedBeyondCut(&m.Refused)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -12,8 +12,8 @@ import (
 // Verdict says where on one node a token can get LOST.
 type Verdict struct {
 	// Everywhere is the error that every call gets, if there is one.
-	Everywhere string                          `json:"everywhere,omitempty"`
-	Shards     map[keyspace.Shard]replica.Loss `json:"shards,omitempty"`
+	Everywhere string                           `json:"everywhere,omitempty"`
+	Shards     map[keyspace.Shard]recovery.Loss `json:"shards,omitempty"`
 }
 
 // Judge puts a token through the checks for LOST that a call would meet. It changes nothing.
@@ -26,9 +26,9 @@ func (n *Node) Judge(t token.Token) (v Verdict) {
 	}
 	// No call meets more checks than a write that depends on the token's whole past.
 	req := n.gateway.WriteAfter(&t)
-	v.Shards = map[keyspace.Shard]replica.Loss{}
+	v.Shards = map[keyspace.Shard]recovery.Loss{}
 	for _, s := range n.replicas {
-		if loss, lost := s.WhyLost(req); lost {
+		if loss, lost := s.Gate().WhyLost(req); lost {
 			v.Shards[s.Shard()] = loss
 		}
 	}

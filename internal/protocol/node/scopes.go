@@ -98,7 +98,7 @@ func (n *core) scopesStatus() ScopesStatus {
 			status.Vacancy = max(status.Vacancy, s.Vacancy())
 		}
 		if s.Regions() == table.Regions(table.Change.Prefix) {
-			status.Left.Merge(s.LeftLoss())
+			status.Left.Merge(s.Gate().LeftLoss())
 		}
 	}
 	return status

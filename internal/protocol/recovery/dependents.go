@@ -1,6 +1,13 @@
 package recovery
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
 
 // The audit misses a restore if no replica got any of the lost history. A write that depends
 // on a time of that history still shows it, so a group that has resumed from suspect disks
@@ -12,14 +19,14 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // time in any outage, and would cost a plain restart all its values. But nodes take no write
 // before its past has arrived, so a dependent of a lost history comes with that proof.
 
-// Unserved reports whether no group of the region is known to have served at local time t.
-func (g *Gate) Unserved(t stamp.Time) bool {
+// unserved reports whether no group of the region is known to have served at local time t.
+func (g *Gate) unserved(t stamp.Time) bool {
 	return g.Doubts.Outages.Has(t) && t > g.latest[g.home].At && !g.ledger.Uptime.Has(t)
 }
 
-// Lacks reports whether t may be of a history that suspect disks lack.
-func (g *Gate) Lacks(t stamp.Time) bool {
-	return (g.Doubts.Unasked || t <= g.ledger.Restarts.Suspect) && g.Unserved(t)
+// lacks reports whether t may be of a history that suspect disks lack.
+func (g *Gate) lacks(t stamp.Time) bool {
+	return (g.Doubts.Unasked || t <= g.ledger.Restarts.Suspect) && g.unserved(t)
 }
 
 // WithholdsWatermark reports whether other regions would be shown a write that depends on
@@ -30,8 +37,46 @@ func (g *Gate) WithholdsWatermark(depended stamp.Time) bool {
 	if len(d.Outages) == 0 {
 		return false
 	}
-	early := g.view.Now < d.Outages[len(d.Outages)-1].To+RestartSpread
-	return g.Lacks(depended) || g.ledger.Restarts.AnyDepended(g.home, func(t stamp.Time) bool {
-		return g.Lacks(t) || early && g.Unserved(t) && !d.Margins.Has(t)
+	early := g.view.Now < d.Outages[len(d.Outages)-1].To+restartSpread
+	return g.lacks(depended) || g.ledger.Restarts.anyDepended(g.home, func(t stamp.Time) bool {
+		return g.lacks(t) || early && g.unserved(t) && !d.Margins.Has(t)
 	})
+}
+
+// LacksDependency reports whether one of the writes that a node has sent depends on such a time.
+func (g *Gate) LacksDependency(from topology.NodeID, entries []*mvcc.Entry) bool {
+	d := &g.Doubts
+	open := d.Unasked || d.Auditing() && !slices.Contains(d.Passed, from) // it may yet bring that proof
+	// Other groups may lack a time that this one has been vouched, and have yet to hear.
+	early := d.Unasked && (g.ledger.Restarts.Suspect == 0 || g.view.Mono < g.ledger.Restarts.suspectAt+restartSpread)
+	return open && slices.ContainsFunc(entries, func(e *mvcc.Entry) bool {
+		return g.unserved(e.Deps[g.home]) || early && g.ledger.Uptime.MayLieInOutage(e.Deps[g.home])
+	})
+}
+
+// CheckDependents returns the doubts of a fork, or ends the question, once every node has spoken.
+func (g *Gate) CheckDependents(active bool) (fork *wire.Doubts) {
+	d := &g.Doubts
+	d.Impugned = false
+	if !active || !d.Unasked && g.ledger.Restarts.Suspect == 0 {
+		return nil
+	}
+	if len(d.Outages) > 0 {
+		resumed := d.Outages[len(d.Outages)-1].To
+		if d.Unasked {
+			g.ledger.Suspect(resumed)
+		}
+		d.Impugned = g.ledger.Restarts.anyDepended(g.home, func(t stamp.Time) bool { return g.lacks(t) && !d.Margins.Has(t) })
+		if !g.view.AllHaveSpoken(resumed) {
+			return nil
+		}
+	}
+	for _, restart := range g.ledger.Restarts.Restarts {
+		if t := restart.Depended[g.home]; g.lacks(t) {
+			i := slices.IndexFunc(d.Outages, func(in stamp.Interval) bool { return t <= in.To })
+			return &wire.Doubts{Known: d.Outages[i].From, Restarted: restart.Name}
+		}
+	}
+	d.Unasked, g.Unsaved = false, g.Unsaved || d.Unasked
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -155,3 +156,48 @@ func (g *Gate) RestartedAfter(reached, ceiling, watermark stamp.Time) bool {
 
 // Earliest is min, where zero means none.
 func Earliest[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// AddDoubts takes on doubts, and begins the audit again if they call for one. The replica has
+// come as far as ceiling.
+func (g *Gate) AddDoubts(more *wire.Doubts, ceiling stamp.Time) {
+	d := &g.Doubts
+	copied := d.Copied
+	if more.Restarted != 0 {
+		copied = copied || more.Copied // otherwise the group has not started from it
+		if !d.Auditing() {
+			d.Ceiling = ceiling
+		}
+		d.Passed, d.Suspects, d.AskedAt = nil, nil, 0
+	}
+	d.Merge(more)
+	d.Copied, g.Unsaved = copied, true
+}
+
+// ReviewDoubts works out which times to refuse, now that more may be known. Peers are the
+// indexes of the group's other replicas.
+func (g *Gate) ReviewDoubts(shard keyspace.Shard, peers [2]int) {
+	d := &g.Doubts
+	if len(d.Unwitnessed) == 0 && !d.Outages.Meets(g.ledger.Uptime.Intervals) && slices.Equal(d.Outages, g.Refused(g.home)) {
+		return
+	}
+	d.Outages = d.Outages.Without(g.ledger.Uptime.Intervals...)
+	g.RefuseTimes(g.home, d.Outages.Union(g.awaitingAudit(shard, peers)...))
+}
+
+// awaitingAudit returns the times that no other group's uptime explains before the audit
+// has ended. A session that was at work when the region stopped has a time just past the
+// end of most groups' disks, and must not wait for a region that may be down for good.
+func (g *Gate) awaitingAudit(shard keyspace.Shard, peers [2]int) stamp.Intervals {
+	d := &g.Doubts
+	group := g.view.Map.Group(g.home, shard)
+	for _, j := range peers {
+		if d.Copied || !slices.Contains(d.Passed, group[j].Holder.Node) {
+			return d.Unwitnessed
+		}
+	}
+	times := d.Unwitnessed
+	for _, in := range d.Unwitnessed {
+		times = times.Without(stamp.Interval{From: in.From, To: g.ledger.Restarts.EndOfStop(in.From)})
+	}
+	return times
+}

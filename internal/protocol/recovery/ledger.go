@@ -37,7 +37,7 @@ func NewLedger(view *nodeview.View, out *disk.Output, dice *rand.Rand) Ledger {
 // Suspect says that the region's disks may lack a history up to t.
 func (l *Ledger) Suspect(t stamp.Time) {
 	if t > l.Restarts.Suspect {
-		l.Restarts.Suspect, l.Restarts.SuspectAt = t, l.view.Mono
+		l.Restarts.Suspect, l.Restarts.suspectAt = t, l.view.Mono
 		l.Restarts.Changes++
 	}
 }

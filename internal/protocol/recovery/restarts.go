@@ -22,8 +22,8 @@ type Restarts struct {
 	// Changes counts the changes to these.
 	Changes uint64
 	// Suspect is the time up to which some disks of this region may lack a history; see dependents.go.
-	// SuspectAt is when that last rose.
-	Suspect, SuspectAt stamp.Time
+	// suspectAt is when that last rose.
+	Suspect, suspectAt stamp.Time
 	// newsAt is when the node last heard of a further restart.
 	newsAt stamp.Time
 	// Heard has a bit for each region whose list has been merged since the node started.
@@ -97,13 +97,13 @@ func (r *Restarts) Since(t stamp.Time) wire.Restart {
 // disk that ends at t. After a restart, the group may have served from that disk again.
 func (r *Restarts) EndOfStop(t stamp.Time) stamp.Time { return min(t+stopSpread, r.Since(t+1).Name) }
 
-// AnyDepended reports whether what writes depended on at some restart, of region's times, passes a test.
-func (r *Restarts) AnyDepended(region stamp.Region, test func(stamp.Time) bool) bool {
+// anyDepended reports whether what writes depended on at some restart, of region's times, passes a test.
+func (r *Restarts) anyDepended(region stamp.Region, test func(stamp.Time) bool) bool {
 	return slices.ContainsFunc(r.Restarts, func(restart wire.Restart) bool { return test(restart.Depended[region]) })
 }
 
 // SpreadSince reports whether a restart from time t on is known, and nodes in reach have
 // had the time to add their part to it. It proposes one if there is none.
 func (l *Ledger) SpreadSince(t stamp.Time) bool {
-	return l.AnnouncedSince(t) && l.view.Now >= l.Restarts.Since(t).Name+RestartSpread && l.view.Mono >= l.Restarts.newsAt+RestartSpread
+	return l.AnnouncedSince(t) && l.view.Now >= l.Restarts.Since(t).Name+restartSpread && l.view.Mono >= l.Restarts.newsAt+restartSpread
 }

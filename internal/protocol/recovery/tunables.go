@@ -13,8 +13,8 @@ const (
 	// UptimeStep is how far before a watermark its group is taken to have been
 	// serving, if it had stood still until then.
 	UptimeStep = 2 * nodeview.IdleBeat
-	// RestartSpread is how long nodes in reach get to add their part to a new restart.
-	RestartSpread = 300 * stamp.Millisecond
+	// restartSpread is how long nodes in reach get to add their part to a new restart.
+	restartSpread = 300 * stamp.Millisecond
 )
 
 // The roll.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sort"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -138,7 +139,7 @@ func (s *writes) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
 func (s *writes) releaseHeld() {
 	for len(s.heldWrites) > 0 {
 		w := s.heldWrites[0]
-		overdue := s.env.Mono-w.since >= MaxHold
+		overdue := s.env.Mono-w.since >= nodeview.MaxHold
 		switch {
 		case s.hasRoomFor(&w.req), overdue && (w.req.Record.Flags&mvcc.Dead != 0 || deletes(&w.req)):
 			s.write(w.node, &w.req)

@@ -34,7 +34,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 	env := &Env{
 		View: nodeview.View{
 			Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Now: 1e15,
-			Tuning: Tuning{Stream: interval, Grace: 60 * stamp.Second, CompactAfter: stamp.Second, BacklogStep: 128},
+			Tuning: nodeview.Tuning{Stream: interval, Grace: 60 * stamp.Second, CompactAfter: stamp.Second, BacklogStep: 128},
 		},
 		Arenas: slab.Arenas{arena}, Out: out, Rand: rand.New(rand.NewPCG(1, 2)),
 		Budgets: Budgets{LogBytes: 1 << 20},

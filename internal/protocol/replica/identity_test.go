@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -15,7 +16,7 @@ func TestAFenceDropsTheOldIncarnationsReports(t *testing.T) {
 	env := s.env
 
 	// The report waits for an entry of replica 1 that dies with its holder.
-	s.Receive(topology.MakeID(0, 2), &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Closed: start + 3*MaxLead, Held: wire.Positions{0, 1, 0}})
+	s.Receive(topology.MakeID(0, 2), &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Closed: start + 3*nodeview.MaxLead, Held: wire.Positions{0, 1, 0}})
 	newcomer, fence := topology.MakeID(0, 4), &wire.Probe{Purpose: wire.Fence, Epoch: firstEpoch}
 	fence.Replica, fence.Members[1].Inc = 1, 2
 	s.Receive(newcomer, fence)
@@ -25,7 +26,7 @@ func TestAFenceDropsTheOldIncarnationsReports(t *testing.T) {
 	closed := s.closed + 2
 	e := &mvcc.Entry{Seq: 1, From: closed}
 	e.Own([]byte("fare"), []byte("455"))
-	env.Now, env.Mono = start+4*MaxLead, start+4*MaxLead
+	env.Now, env.Mono = start+4*nodeview.MaxLead, start+4*nodeview.MaxLead
 	s.group.followClock()
 	s.Receive(newcomer, &wire.Sync{
 		Replica: 1, Inc: 2, ToInc: 1, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{e}}, Closed: closed, Held: wire.Positions{0, 1, 1},

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/disk"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -90,10 +91,10 @@ func (s *journal) journalEntries(j int, entries []*mvcc.Entry) {
 func (s *journal) coverClosed() {
 	var early stamp.Time
 	if s.env.Syncs.Always {
-		early = CeilingLead / 2
+		early = nodeview.CeilingLead / 2
 	}
 	if s.closed+early > s.ceiling {
-		s.ceiling = s.closed + CeilingLead
+		s.ceiling = s.closed + nodeview.CeilingLead
 		s.renewMeta()
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -35,7 +36,7 @@ func (l *leads) addEntry(e *mvcc.Entry, now stamp.Time) {
 }
 
 // addSettled allows for records that come without their stamps.
-func (l *leads) addSettled(now stamp.Time) { l.rest = max(l.rest, now+MaxLead) }
+func (l *leads) addSettled(now stamp.Time) { l.rest = max(l.rest, now+nodeview.MaxLead) }
 
 // leapt reports whether the clock has jumped since the last tick, by more than it is steered.
 func (l *leads) leapt(now, mono stamp.Time) bool { return now-mono > l.offset+10*ms }

@@ -283,7 +283,7 @@ func (s *neighbours) cutOffFrom(cut *stamp.Vector) (r stamp.Region, vain bool) {
 func (s *neighbours) outOfReach(cut *stamp.Vector) bool {
 	for r := range stamp.Region(stamp.MaxRegions) {
 		short := cut[r] - s.watermark[r]
-		if short > ReadWait || short > 0 && r != s.home && s.silent(r) {
+		if short > nodeview.ReadWait || short > 0 && r != s.home && s.silent(r) {
 			return true
 		}
 	}

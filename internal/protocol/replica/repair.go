@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -150,7 +151,7 @@ func (s *repair) bestDetour(r stamp.Region, failing bool) (helper topology.NodeI
 	f := &s.origins[r].repairing
 	for _, j := range s.others() {
 		// Peers that all hang on a detour would each wait for another to renew it.
-		if p := &s.neighbours.peers[j]; s.env.Mono-p.heard < f.patience+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
+		if p := &s.neighbours.peers[j]; s.env.Mono-p.heard < f.patience+2*nodeview.IdleBeat && p.progress.Silent&(1<<r) == 0 {
 			return 0, 0
 		}
 	}
@@ -178,7 +179,7 @@ func (s *repair) askHelp(h *help, node topology.NodeID, r stamp.Region, need, ma
 	covered := node == h.node && need <= h.until && age <= lease/4 && s.origins[r].missed != node
 	spacing := s.env.Tuning.Heartbeat
 	if node.Region() != s.home {
-		spacing = IdleBeat
+		spacing = nodeview.IdleBeat
 	}
 	if node == 0 || covered || age < spacing {
 		return false

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -15,7 +16,7 @@ type slowDisks struct {
 
 func (s *inquiry) tellOfSlowDisk() {
 	behind := s.journal.syncedCeiling != 0 && s.closed > s.journal.syncedCeiling+SyncWait-silence
-	if !behind || !s.env.Syncs.Running() || s.env.Mono-s.toldSlowAt < IdleBeat {
+	if !behind || !s.env.Syncs.Running() || s.env.Mono-s.toldSlowAt < nodeview.IdleBeat {
 		return
 	}
 	s.toldSlowAt = s.env.Mono

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -81,7 +82,7 @@ func TestNothingIsClosedPastTheDurableCeiling(t *testing.T) {
 
 func TestTheCeilingIsRaisedEarlyAndHoldsNoFrames(t *testing.T) {
 	s, _ := syncingReplica()
-	s.group.raiseClosed(s.journal.ceiling - CeilingLead/4)
+	s.group.raiseClosed(s.journal.ceiling - nodeview.CeilingLead/4)
 	if syncs := &s.env.Syncs; !syncs.Due() || syncs.Barred() || s.journal.promisedClosed() != s.closed {
 		t.Errorf("%+v, with %d of %d promised", *syncs, s.journal.promisedClosed(), s.closed)
 	}

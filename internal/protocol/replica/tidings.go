@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -26,7 +27,7 @@ type tidings struct {
 }
 
 // twinLag is how far a stream waits for a scope's group. One that is further behind is out.
-const twinLag = 2 * IdleBeat
+const twinLag = 2 * nodeview.IdleBeat
 
 func (s *seat) unscoped() keyspace.Shard { return s.env.Map.ShardIn(topology.Everywhere, s.shard) }
 
