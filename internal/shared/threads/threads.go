@@ -40,12 +40,7 @@ func Govern(most int) {
 		var s scarcity
 		due := time.NewTimer(window)
 		for at, used := time.Now(), workTime(); ; due.Reset(g.nextWindow()) {
-			least := 0.0
-			select {
-			case <-due.C:
-			case <-behind:
-				least = fullLoad
-			}
+			least := awaitLook(due.C)
 			now, nowUsed := time.Now(), workTime()
 			if g.note(max(least, float64(nowUsed-used)/float64(now.Sub(at)))) {
 				use(g.threads)
@@ -56,6 +51,16 @@ func Govern(most int) {
 			}
 		}
 	}()
+}
+
+// awaitLook ends a window when it is due, or at Behind. It returns the least that its load counts as.
+func awaitLook(due <-chan time.Time) float64 {
+	select {
+	case <-due:
+		return 0
+	case <-behind:
+		return fullLoad
+	}
 }
 
 var behind = make(chan struct{})

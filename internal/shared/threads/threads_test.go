@@ -1,6 +1,10 @@
 package threads
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+	"time"
+)
 
 func TestThreadsFollowTheLoad(t *testing.T) {
 	g := governor{most: 4, threads: 4}
@@ -54,5 +58,17 @@ func TestOnlyOneLightlyLoadedThreadIsLookedAtSeldom(t *testing.T) {
 		if g.note(c.load); (g.nextWindow() > window) != c.seldom {
 			t.Errorf("%d threads at a load of %v are next looked at after %v", c.threads, c.load, g.nextWindow())
 		}
+	}
+}
+
+func TestAThreadThatIsBehindGetsHelpBeforeItsWindowEnds(t *testing.T) {
+	defer single.Store(single.Swap(true))
+	looked := make(chan float64, 1)
+	go func() { looked <- awaitLook(time.After(time.Minute)) }()
+	for ; len(looked) == 0; runtime.Gosched() {
+		Behind()
+	}
+	if g := (governor{most: 8, threads: 1}); !g.note(<-looked) || g.threads != few {
+		t.Errorf("it has %d threads, want %d", g.threads, few)
 	}
 }
