@@ -53,7 +53,7 @@ def test_blocking_client(fake: Fake, in_fragments: bool) -> None:
         fake.client.set("chat:question", fare)
 
     with serving(asgi.Middleware(chat := Chat(fake.async_client))) as uri:
-        with connect_blocking(fake.client, uri) as connection:
+        with connect_blocking(fake.client, uri, open_timeout=PATIENCE) as connection:
             for fare in FARES:
                 connection.send(ask(fare) if in_fragments else "".join(ask(fare)))
                 connection.recv()
@@ -82,7 +82,7 @@ def test_client_that_cannot_pin_sends_no_message_and_no_orderly_end(
     fake: Fake, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     with serving(asgi.Middleware(chat := Chat(fake.async_client))) as uri:
-        with fails("LATEWRITE"), connect_blocking(fake.client, uri) as connection:
+        with fails("LATEWRITE"), connect_blocking(fake.client, uri, open_timeout=PATIENCE) as connection:
             refuse(fake, "WP.PIN", monkeypatch)
             fake.client.set("chat:question", "399")
             connection.send("asked")
@@ -95,5 +95,5 @@ def test_server_without_the_middleware_is_refused(fake: Fake) -> None:
         await send({"type": "websocket.accept"})
         await receive()
 
-    with serving(app) as uri, fails("NOTOKEN"), connect_blocking(fake.client, uri):
+    with serving(app) as uri, fails("NOTOKEN"), connect_blocking(fake.client, uri, open_timeout=PATIENCE):
         pass
