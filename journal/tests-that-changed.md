@@ -131,3 +131,118 @@ Another model read that change, and two more. None is wholly as strict:
 | `test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers` | The caller starts the task, not the generator. A generator's own task no longer has its caller's session too, which broke off streams that used a fork. |
 
 Ten more had [held one session to what another had done](a-story-that-bound-a-stranger.md), and two [needed a quick machine](tests-on-starved-cores.md).
+
+## Since 6069996
+
+A model that had written none of them read the edits to tests between 6069996 and 151176e3. No fault test's time limit or seed had changed.
+
+| what had been lost | now |
+| --- | --- |
+| `TestABulkFillIsNoNewerThanItsRow` went with the dated fills, and [the bug that it guarded against came back](tickets-before-rows.md#a-files-row-passed-for-a-new-one). | `TestAFilesRowIsNotGivenToASessionThatFellBack` |
+| Two stories that a message never loses in silence took any error, even for every write. | The first write must succeed, and the others may get only `STALE`. |
+| The story `oldMessage` lost its limit of 60 s. A test can no longer backdate a stamp, and the server now judges the age. | `TestAMessagesIDLastsAMinute` checks 59 and 61 s in the simulator. |
+| Node.js's test of a merge's timeout checks the deadline exactly, but no longer the error. | A second test requires `UNAVAILABLE`. |
+| `TestAnExpiredRowOutranksItsKeysOthers` and `TestAnOverlappingWarmReplacesNoRowWithoutARevision` had no successor. | `TestTheHighestRevisionOfAKeyIsImportedOrElseItsFirstRow`. One case has changed: a higher revision after an expired row is now a miss. |
+| Nor had the script of two warms with a TTL in between, which showed a miss. | `TestAKeyThatTwoRegionsWarmIsNoMissForATTLGivenInBetween`. The miss is gone. But the second fill may now win with its own TTL, as a read-through call's always could. |
+
+| changed, and left so | verdict |
+| --- | --- |
+| `FuzzDamage` stops after 2,000 damaged batches of each kind. | It still fails on any panic. It no longer shows that damage without end feeds itself, which needs a peer that lies for ever. |
+| The simulator's excuse `namesRetiredRegion` | Right: it asks the operator's map, and excuses only the documented `LOST`. A sync of all regions is not excused. |
+| `marksPredateRestart` | It excuses a documented, needless `LOST`; 3 of 60 schedules fail without it. It takes the node's word for the restart, but not in gentle schedules. |
+| `backdated` | It excused a hidden write after any recovery with several regions, which was more than the known issue. It has been removed. |
+| Tests of trailers, of tokens in gRPC messages, and of guessed sessions | Those mechanisms are gone. Their successors require the write to be read, where many of these took an error. |
+| Tests in which a load overruled a `Set` | They use `SetRow`, and new cases require the `Set` to stay. |
+| Restores call `endWait`. | The group now waits for an operator. What is read afterwards is checked as before. |
+| `TestARefusedAtomicWriteHarmsNoOtherGroup` lets a new session miss for a while. | Nothing promises it the write at once. A wrong value still fails, on every node. |
+| `TestOnRealServers` repeats cases that were refused. | Only for `TIMEOUT`, `TRYAGAIN` or silence. A dropped token must give stale reads behind a cut. |
+
+### The test for each cause
+
+The rows are those of the survey of wrong answers at 6069996. Go's names lack their `Test`, and quoted ones are conformance stories or Node.js tests. A limit's test shows what holds.
+
+| row | what went wrong | test |
+| --- | --- | --- |
+| K1 | acting before a stream ends | `AStreamsReaderSeesWhatItsSenderHadDone` |
+| K2 | browsers' streams | "a streamed page arrives whole…", `EachEndOfAWebSocketSeesTheOthersWrites` |
+| K3, K4 | gRPC's later requests, and its codecs | `EachMessageOfAnyCodecBringsItsSendersWrites` |
+| K5 | a broken stream looked whole | `test_no_bytes_follow_what_a_caller_cannot_be_told_of` |
+| K6 | proxies dropped trailers | `AStreamsWritesComeBackThroughEveryLayer` |
+| K7 | a proxy forwarded an old header | `AStreamsReaderSeesWhatItsSenderHadDone` |
+| K8, limit | FastAPI's late dependencies | `test_dependency_comes_back_beside_background_tasks_only_if_it_ends_first` |
+| K9, limit | no token returns | `OnlySyncShowsTheWritesOfACalleeWhoseAnswerWasLost` |
+| K10 | Node.js's pools | "a callback from a shared … reads and writes in its own request's session" |
+| K11 | Python's generators | `test_generator_may_not_enter_a_session` |
+| K12 | nested chords | `test_error_handler_of_a_branch_that_ends_in_a_chord_sees_every_write` |
+| K13, K14, limits | abandoned plain writes | `AnAbandonedWriteLandsEverywhereOrNowhere`, `PipelinesInAStallLoseToLaterWrites` |
+| K15, limit | resent ones | `AResentWriteIsANewOneUnlessItHasAnID` |
+| K16 | two deletes counted nothing | `OneOfTwoDeletesCountsAKeyThatWasSetInAStall` |
+| K17; K19, limit | a load replaced a `Set` | `ARacingLoadReplacesAHintAndNoValue` |
+| K18 | so it did after a fallback | `ASessionThatFellBackStillReadsAValue` |
+| K20 | a lagging standby | "a standby is used only if it reports a short lag" |
+| K21 | a bulk fill undid a delete | `AFilesRowThroughARestartedNodeLosesToADeleteOverAMinuteBehind`, "warming loses to a delete on a slow clock" |
+| K22 | its copy undid an expiry | `ASecondCopyOfABulkFillUndoesNoExpiry` |
+| K23 | imports revived keys | `AnEmptiedClusterTakesAFileOnlyWithOverwrite` |
+| K24, limit | an `EXPIRE` before an import | `AFilesRowIsTakenAfterAnExpiryOfItsAbsentKey`; for exports, `AnExportWaitsForEveryWriteBeforeItsStart` |
+| K25, limit | near-equal IDs | `AWriteThatAFillHasSteppedOverEndsThatFill` |
+| K26 | the fakes' old rows | `ARacingLoadReplacesASetRowAndNoSet`, and its twins in Node.js and Python |
+| K27, limit | a late extension | `ALateExtensionRevivesAnExpiredKeyButNoDeletedOne` |
+| K28 | an expiry missed evicted values | `AnExpiryReachesWhatWasEvictedOnceNothingEvicts` |
+| K29 | Django's logout | `test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it` |
+| K30, K31, F3 | messages beat later writes | `AMessageLiesBetweenItsSendersWritesWhateverTheirClocks`, `AMessagesIDNeedsThisClustersStamp` |
+| K32, limit | a group loses power | `ALossOfPowerToAWholeGroupTakesOnlyUnsyncedWritesAndTellsTheirSessions` |
+| K33 | old disks, with the third away | `TwoOldDisksShowNoReplacedValueWhileTheThirdIsAway` |
+| K34, limit | old disks that nobody can tell | `TwoOldDisksThatNobodyCanTellShowAReplacedValueUnlessDeclared` |
+| K35 | a second group | `RestoredFoundersStartNoSecondGroup`, `RestoredFoundersAreNotToldToFound` |
+| K36 | a recovery hid writes | `ALossBehindACutHidesNoWriteWithAnOldID` |
+| K37, limit | a retirement empties a scope | `AScopeThatWasOutWhenItsOtherRegionWasLostAwaitsTheOperator` |
+| K38 | it emptied a shard | `ReplicasThatCatchUpFromACompactedLogLoseNoValue`, `DisksThatAreLostInTurnAsARegionDiesLoseNoValue` |
+| K39 | both sides retired each other | `AScopeOutlivesRetirementsOnBothSidesOfACut` |
+| K40 | an abandoned scope's miss | `AReaderOfADependentIsToldOfAnAbandonedScopesWrite` |
+| K41 | copied files of 4eca8de | `ALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue` |
+| K42 | a slow clock | `ASlightlySlowClockShortensNoReboot` |
+| K43, limit | fast clocks | `WallClocksThatAreAllFastOnlyEndTTLsEarly` |
+| K44 | benchmarks overlapped | `RunsThatShareFaresMayOverlap` |
+| F1 | the largest transaction | `TheLargestTransactionIsKeptAfterAStall` |
+| F2 | leaked turns | `AtomicWritesThatYieldInAStallGiveTheirTurnsBack` |
+| F4 | messages out of order | `MessagesKeepTheirOrderWhileTheirTokenLeadsTheClock` |
+| F5 | `LOST` after an upgrade | `TheLastReadersOfTheFirstReleaseOutliveTheUpgrade` |
+| F6 | a resent write erased a fill | `ACopyOfADeletedSetErasesNoLaterFill` |
+| F7 | a full source evicted | `AFullSourceKeepsItsKeys` |
+| F8 | a deaf replica as the source | `ADoubtfulSourceIsReported` |
+| F9 | streamed requests | "a streamed request covers its late calls" |
+| F10 | a worker's ended session | `test_worker_that_outlives_its_session_has_none` |
+| F11 | a key was never cached | `RacingFillsEndWithARowCached` |
+| F12 | a closed log | `ANodeOutlivesItsTerminalAndTheReaderOfItsLogs` |
+| F13 | a printed password | `NoErrorShowsAPassword` |
+
+### Deliberate flaws
+
+Twenty-two flaws were put in, one at a time, and each failed a test. The other rows' tests were read or matched by name, and not tried so.
+
+| for | flaws |
+| --- | --- |
+| K1, K17, K19, K23, K28, K30 | A pin writes nothing. Every write is a hint, or none is. No shard counts as forgetful. Only a node that evicts has holes. A stamp leads its token. |
+| K33, K37, K44, F2, F12 | No group awaits witnesses. Every loss counts as accepted. No run overlaps. A write takes a second turn. Signals are not ignored. |
+| Exports | Reads take no token. Peers answer for a node's own replicas. |
+| Pipelines | One timeout is too many. No write counts as late, or every one on a busy connection does. ioredis gets `CLUSTERDOWN`. |
+| Links | Crossed hellos are both taken. A paused peer takes the standby connection. |
+| Others | A span has no wait. Status names no stalling node. `--drop-token` drops nothing. |
+
+`TestALostHistoryStaysLostAfterASecondRestoreBehindACut` passes without the wait for witnesses, so it does not test that.
+
+### Under stalls
+
+These ran under `scripts/stalled`, on two cores.
+
+| test | passed |
+| --- | --- |
+| `TestCrossedDialsSettleOnOneConnection`, `TestPausedPeerKeepsItsConnection`, which now make their own sweeps | 20 of 20 each |
+| `TestAPlainWriteBehindSlowReadsUndoesNoLaterOne`, bounded by a count of reads; `TestAPromptWriteOnABusyConnectionIsNotTakenForALateOne`, which is given its times | 20 of 20 each |
+| `TestSpansShowTheWaitForAToken`, `TestStutteringNodeIsNamed` | 20 of 20 each |
+| `TestDeadShardFailsOnlyItsOwnCommands`, unchanged | 20 of 20 |
+| `TestOnRealServers` | 12 of 12 |
+
+Our first `TestIORedisUndoesNoLaterWrite` waited until the node knew that it was cut off, and hung in 1 of 11 runs. A node that stalls every second never knows that, since it blames itself for the silence. The story now goes on either way.
+
+We did not find the `TRYAGAIN` that once lasted 5 s in a Python test. We paused one node of three 239 times, 128 of them under stalls, and sent a plain read to another. One read was refused once, and none took over 0.4 s.
