@@ -166,7 +166,7 @@ The rows are those of the survey of wrong answers at 6069996. Go's names lack th
 | K1 | acting before a stream ends | `AStreamsReaderSeesWhatItsSenderHadDone` |
 | K2 | browsers' streams | "a streamed page arrives whole…", `EachEndOfAWebSocketSeesTheOthersWrites` |
 | K3, K4 | gRPC's later requests, and its codecs | `EachMessageOfAnyCodecBringsItsSendersWrites` |
-| K5 | a broken stream looked whole | `test_no_bytes_follow_what_a_caller_cannot_be_told_of` |
+| K5 | a broken stream looked whole | `test_stream_that_is_broken_off_has_no_orderly_end_in_http_1_0` |
 | K6 | proxies dropped trailers | `AStreamsWritesComeBackThroughEveryLayer` |
 | K7 | a proxy forwarded an old header | `AStreamsReaderSeesWhatItsSenderHadDone` |
 | K8, limit | FastAPI's late dependencies | `test_dependency_comes_back_beside_background_tasks_only_if_it_ends_first` |

@@ -19,3 +19,9 @@ The cost is two commands for each row.
 - **Correcting a migrated TTL with `PEXPIREAT`** could shorten a client's newer value. The migration instead cancels its own fill with `ABSENT` on the same ticket, and copies the key again.
 - **A replica as the source** reports a link that is up for a minute of silence, so it is refused.
 - A source was asked for 8 MiB of replies at once, which count against its `maxmemory`. It is now asked for 64 KiB, one exchange at a time.
+
+## A file's row passed for a new one
+
+A session that has fallen back to its database takes only rows that were read later. A file's row was dated by its ticket, which it gets after it was read. So a piped fill that reached the row a minute after the fallback gave that session 480 after 399. `TestABulkFillIsNoNewerThanItsRow` had guarded against this, and was removed with the dated fills.
+
+Sending such rows as hints would have every caller load them again, which defeats warming. So `import`, `import --from` and a piped `fill` send `OLD`, and only sessions that fell back pass over those rows. The mark is a load time equal to the miss's own, which needs no new stored format. The test is `TestAFilesRowIsNotGivenToASessionThatFellBack`.

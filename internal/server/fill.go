@@ -87,6 +87,9 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	if r.Ticket.Hint = len(rest) > 0 && is(rest[0], "HINT"); r.Ticket.Hint {
 		rest = rest[1:]
 	}
+	if r.Ticket.Miss.OldRow = len(rest) > 0 && is(rest[0], "OLD"); r.Ticket.Miss.OldRow {
+		rest = rest[1:]
+	}
 	if len(rest) > 1 && is(rest[0], "PXAT") {
 		r.Deadline, err = parseDeadline(rest[1], stamp.Millisecond, args[0])
 		if err != nil {

@@ -59,7 +59,7 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	for i, row := range rows {
 		switch found := &lookups[i]; {
 		case found.ticket != "":
-			commands = append(commands, m.fillCommand(row, generations[i], found))
+			commands = append(commands, m.fillCommand(row, generations[i], found, ofAnyAge))
 		case found.found && found.value == generations[i]+string(row.Value):
 			left.Cached++
 		default:

@@ -73,7 +73,7 @@ func (m *migration) copyOnce(ctx context.Context, r *region, loads [][]string, f
 func (m *migration) fill(ctx context.Context, r *region, rows []Row, slack time.Duration, misses map[string]*lookup) (again [][]string, err error) {
 	commands := make([][]string, len(rows))
 	for i := range rows {
-		commands[i] = m.fillCommand(&rows[i], "", misses[rows[i].Key])
+		commands[i] = m.fillCommand(&rows[i], "", misses[rows[i].Key], ofAnyAge)
 	}
 	done, err := r.store(ctx, commands)
 	if err != nil {

@@ -41,13 +41,16 @@ func (r *region) lookUp(ctx context.Context, commands [][]string) ([]lookup, err
 	return lookups, nil
 }
 
+// ofAnyAge is the option of a fill whose row was not read from the database after its miss.
+const ofAnyAge = "OLD"
+
 // fillCommand answers a miss with a row, which is stored behind its group's generation.
-func (l *Loader) fillCommand(row *Row, generation string, miss *lookup) []string {
+func (l *Loader) fillCommand(row *Row, generation string, miss *lookup, options ...string) []string {
 	words := append(make([]string, 0, 10), "WP.FILL", row.Key, generation+string(row.Value), miss.token, miss.ticket)
 	if row.Disputed {
 		words = append(words, "HINT")
 	}
-	return withRevision(l.withExpiry(words, row), row)
+	return withRevision(l.withExpiry(append(words, options...), row), row)
 }
 
 func (l *Loader) withExpiry(words []string, row *Row) []string {

@@ -6,9 +6,12 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // for that. A fill's version is its miss's, which lies above the loss only if its replica
 // had heard of it. So a fill whose miss had no news of some region says how old its row is.
 
-// DateFill records in a fill that its row was loaded at or after a time.
+// DateFill records in a fill that its row was loaded at or after a time, unless its age is unknown.
 func DateFill(fill *Record, at stamp.Time) {
 	h := historyOf(fill)
+	if h.loaded == h.unknownAge() {
+		return
+	}
 	h.loaded = at
 	fill.History = h.appendTo(nil, fill)
 }
@@ -27,12 +30,12 @@ func CurrentAt(r *Record) stamp.Time {
 	return max(h.miss.Through, h.loaded)
 }
 
-// SetAgeUnknown records in a fill that its row may be much older than its miss. It gives the fill
-// its miss's own time, which takes few bytes. No other has that, since it would say nothing new.
-func SetAgeUnknown(fill *Record) { DateFill(fill, MissOf(fill).Through) }
+// unknownAge returns the load time that stands for none. It is the miss's own, which takes few
+// bytes. No other row is given that, since it would say nothing new.
+func (h *history) unknownAge() stamp.Time { return max(h.miss.Through, 1) }
 
 // ReadSince reports whether a fill's row surely left the database at or after a time.
 func ReadSince(fill *Record, t stamp.Time) bool {
 	h := historyOf(fill)
-	return h.loaded != h.miss.Through && CurrentAt(fill) >= t
+	return h.loaded != h.unknownAge() && CurrentAt(fill) >= t
 }
