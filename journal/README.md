@@ -202,6 +202,8 @@ Each entry records one decision, with the problem, the options with their number
 | [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | what the last sweeps of the simulator found | open |
 | [settled-while-out-of-office](settled-while-out-of-office.md) | a resumed replica showed a write that was not secure | current |
 | [acknowledged-by-a-redelivery](acknowledged-by-a-redelivery.md) | a plain read missed a write that only a peer had confirmed | current |
+| [a-write-that-its-past-beats](a-write-that-its-past-beats.md) | a stale read at a replica that was behind the floor | current |
+| [barring-old-ids](barring-old-ids.md) | what other regions promise before a recovery hides values | current |
 | [a-gap-that-newcomers-copied](a-gap-that-newcomers-copied.md) | moves and rebuilds before a retirement emptied a survivor's shard | replaced in part by [a-retirement-waits-for-the-operator](a-retirement-waits-for-the-operator.md) |
 | [an-aggregator-that-heard-only-itself](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | open |
 | [dependents-that-came-with-a-copy](dependents-that-came-with-a-copy.md) | an inquest overlooked the writes of rebuilt nodes | current |

@@ -42,3 +42,9 @@ Both emptied the shard. [A later rule](a-retirement-waits-for-the-operator.md) f
 An independent test of these fixes, by a model, lost two disks in turn and then retired the other region. Before them, the survivor lost 39 to 54 of 200 of its own values, in 3 of 3 runs. With them it lost none, in 3 of 3.
 
 That test also found a cost. A newcomer never leaves a whole peer that answers and delivers nothing, while the other is short at the cut. With relays, and large packets dropped on the direct link to that peer, it was not ready after 40 s, and was once the link was mended. It used to turn to the short one within 8 s. That stays, since such a copy is what lost the values.
+
+## One rule in place of the choice
+
+Both fixes above only chose a source, by what a peer had noticed: that a region was silent, or that its neighbour was whole. A newcomer that chose in the 120 ms before that still started from the lesser peer, since its goal was the lower of their watermarks.
+
+The cut may have rested on the newcomer's last incarnation. So its goal is now the higher watermark, and it copies from any peer that can narrow a gap which the floor has yet to pass. The choice of source only saves a second copy, and answers carry the gap in place of the two findings. `TestDisksThatAreLostBeforeARegionsSilenceIsNoticedLoseNoValue` used to end in a wait for `--accept-loss`, and now keeps every value in 10 of 10 timings.

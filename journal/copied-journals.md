@@ -42,3 +42,14 @@ The argument does not cover a node of another shard that took a dependent write.
 | Stamp an entry before its sync | A slow disk stops its replica's watermark, and concurrent logs still leave a window of the clocks' skew. |
 
 None was built.
+
+## Copies from the same run
+
+We had rejected change times, since a `chown` would have made a journal a copy, and cost its values. Since groups [wait for witnesses](waiting-for-witnesses.md) there is a milder verdict: whole, but not provably current. The witness now records the manifest's change time after each write of that, and any other time gives this verdict.
+
+| other way | why not |
+| --- | --- |
+| The witness's own change time | It is mapped, and some file systems date such a file when they write it back. Every kill could then lose its proof. |
+| A marker that is renamed at each sync | No `chown` disturbs it, but a backup of a running node would meet files that vanish. |
+
+A machine that is put back with its memory has its change times put back too. Every byte that a node can read is then as after a kill at that moment, when it must serve. The same holds for a tool that skips an unchanged manifest, if the copy is from after the last sync before a kill. `TestOldDisksThatPassForCurrentShowAReplacedValueOnlyUntilAWitnessAnswers` shows what holds then.
