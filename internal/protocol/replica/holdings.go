@@ -15,7 +15,6 @@ type holdings struct {
 	seat
 
 	store   *mvcc.Store
-	held    heldVersions
 	arena   int // which of the Env's has the store
 	spilled spill.Store
 	gate    *recovery.Gate

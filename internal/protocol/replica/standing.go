@@ -26,11 +26,11 @@ func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 	}
 	if !s.spilled.Empty() { // looking at what has spilled fills buffers, and may bring it back
 		view := s.needs(&req.Cut)
-		if view.Merge(&st.Floor); s.spilled.MayShow(&view) {
+		if view.Merge(&st.Floor); s.store.SpillMayShow(&mvcc.View{At: view}) {
 			return nil
 		}
 	}
-	return readrule.Read(&s.env.View, st, &s.held, req, &rd.Reading)
+	return readrule.Read(&s.env.View, st, s.store, req, &rd.Reading)
 }
 
 func (s *reads) Standing(st *readrule.Standing) {

@@ -58,7 +58,7 @@ func TestAnOldStandingAnswersRightlyOrNotAtAll(t *testing.T) {
 		s.reads.Standing(st)
 		c.since(s, st)
 		req := &wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{c.token}}
-		if reply := readrule.Read(&s.env.View, st, &s.held, req, new(readrule.Reading)); reply != nil {
+		if reply := readrule.Read(&s.env.View, st, s.store, req, new(readrule.Reading)); reply != nil {
 			got = cmp.Or(string(reply.Values[0].Bytes), "a miss")
 		}
 		if got != c.want {

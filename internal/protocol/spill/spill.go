@@ -127,11 +127,6 @@ func (s *Store) ShowsFrom() (times stamp.Vector) {
 	return times
 }
 
-// MayShow reports whether a view could admit any entry.
-func (s *Store) MayShow(view *stamp.Vector) bool {
-	return (&mvcc.View{At: *view}).Reaches(s.ShowsFrom())
-}
-
 // Best returns the highest entry of key that view admits, if that beats floor.
 func (s *Store) Best(hash uint64, key []byte, view *stamp.Vector, floor stamp.Version) (best *mvcc.Entry) {
 	for r, q := range &s.queues {

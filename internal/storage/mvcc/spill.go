@@ -21,13 +21,13 @@ func (s *Store) AddToSpill(e *Entry) { s.Spill.Add(e) }
 
 // SpillMayShow reports whether a lookup with this view may read the disk, and change the store.
 func (s *Store) SpillMayShow(view *View) bool {
-	return s.hasSpilled() && view.Reaches(s.Spill.ShowsFrom())
+	return s.hasSpilled() && view.reaches(s.Spill.ShowsFrom())
 }
 
 func (s *Store) hasSpilled() bool { return s.Spill != nil && !s.Spill.Empty() }
 
-// Reaches reports whether the view has any of these times.
-func (v *View) Reaches(times stamp.Vector) bool {
+// reaches reports whether the view has any of these times.
+func (v *View) reaches(times stamp.Vector) bool {
 	for r, t := range times {
 		if v.At[r] >= t {
 			return true
@@ -38,7 +38,7 @@ func (v *View) Reaches(times stamp.Vector) bool {
 
 // stopBefore lowers until, but not below the view, so that it admits no more of the entries that show from these times.
 func (v *View) stopBefore(times stamp.Vector, until *stamp.Vector) {
-	if v.Reaches(times) {
+	if v.reaches(times) {
 		until.Limit(&v.At)
 		return
 	}
