@@ -37,7 +37,7 @@ Two wrong guesses: the simulator's stories were parallel already, and the comman
 
 ## Open
 
-The new script has not been timed on 32 cores. The lanes still share a disk and memory bandwidth. `scripts/test` prints the time at each stage. If CI grows again, lower `lane_cores`, or give `test/membership` lanes too.
+On 32 cores CI now takes [about 25 minutes](waiting-for-a-calm-machine.md#the-first-run). The lanes still share a disk and memory bandwidth. `scripts/test` prints the time at each stage. If CI grows again, lower `lane_cores`, or give `test/membership` lanes too.
 
 ## Tests that met on a port
 

@@ -19,3 +19,9 @@ A test that finds the machine busy waits for three calm probes in a row. It then
 ## Neighbours
 
 Nine tests were dealt to the [lanes](shorter-ci.md) as serial, though their subtests run four clusters at once. So a timed test could meet dozens of busy nodes in the other lane, on cores that the host schedules together with its own. Those nine now run after the lanes, with the parallel tests. What this gains was not measured.
+
+## The first run
+
+CI took about 25 minutes on 32 cores. The lanes took 419 s, of which 9 were waiting, and the parallel tests 201 s.
+
+One test failed, as steal rose to 11% half-way through it. `TestSessionsThatCrossACutSpareLocalOnes` allows the p99 of 4 s to be twice that of the 4 s before, and they were 14.2 and 7.0 ms. In six calmer runs the ratio was 0.5 to 1.5. A faster product would not lower a ratio, so such a spell can still fail this test.
