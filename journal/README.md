@@ -10,6 +10,7 @@ Each entry records one decision, with the problem, the options with their number
 | --- | --- | --- |
 | [why-this-protocol](why-this-protocol.md) | why a read checks one shard, with a watermark of two in three | current |
 | [a-replica-in-parts](a-replica-in-parts.md) | recovery behind one check, and a read rule for outsiders | current |
+| [a-gateway-of-commands](a-gateway-of-commands.md) | calls apart from replicas, and a state machine for each command | current |
 | [latest-writes-in-tokens](latest-writes-in-tokens.md) | why a token lists its latest writes | current |
 | [forged-tokens](forged-tokens.md) | why an altered token harms no other session | current, but [plain reads poll anew](plain-reads-that-missed.md) |
 | [heartbeat-and-margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
