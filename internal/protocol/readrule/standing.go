@@ -18,6 +18,8 @@ import (
 type Standing struct {
 	Home stamp.Region
 	Now  stamp.Time
+	// Generation is that of the store, if that is shared.
+	Generation uint64
 	// Serving says that the replica was active, had caught up and was current.
 	Serving bool
 	// Watermark is how far the replica has each region's writes, and Horizon how far they have settled.

@@ -24,6 +24,9 @@ func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 	if s.env.Tuning.Has(nodeview.OldStandings) && s.old != nil {
 		st = s.old
 	}
+	if s.env.Tuning.Has(nodeview.SharedStores) {
+		return readrule.ReadShared(&s.env.View, st, s.store.Reader(), s.shard, req, &rd.Reading)
+	}
 	if !s.spilled.Empty() { // looking at what has spilled fills buffers, and may bring it back
 		view := s.needs(&req.Cut)
 		if view.Merge(&st.Floor); s.store.SpillMayShow(&mvcc.View{At: view}) {
@@ -36,6 +39,7 @@ func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 func (s *reads) Standing(st *readrule.Standing) {
 	s.standingFor(new(wire.Request), st)
 	s.addForOnlookers(st)
+	st.Generation = s.store.Publish()
 	for j := range st.Stamped {
 		st.Stamped[j] = s.local().logs[j].lastStamp()
 	}

@@ -33,6 +33,9 @@ func (v *View) shows(e *Entry) bool {
 	return v.At.Covers(&e.Deps) || v.Fresh && e.Homebound && e.Origin == v.Region
 }
 
+// admits reports whether it admits e itself too.
+func (v *View) admits(e *Entry) bool { return e.From <= v.At[e.Origin] && v.shows(e) }
+
 // find is the Store's Find.
 func (c *chain) find(key []byte, settled *Record, view *View) (Record, *Entry) {
 	if c == nil {
@@ -54,7 +57,7 @@ func (c *chain) best(key []byte, view *View, floor *Record) (best *Entry) {
 	case e.Version.Less(floor.Version):
 		return nil
 	case c.many != nil && e.Version == floor.Version: // it may have settled
-	case e.From <= view.At[e.Origin] && view.shows(e) && Beats(&e.Record, floor) && bytes.Equal(e.Key, key):
+	case view.admits(e) && Beats(&e.Record, floor) && bytes.Equal(e.Key, key):
 		if c.many == nil || !c.many.tied {
 			return e
 		}

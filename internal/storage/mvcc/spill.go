@@ -17,7 +17,10 @@ type Spill interface {
 }
 
 // AddToSpill is Add for an entry that must wait on disk.
-func (s *Store) AddToSpill(e *Entry) { s.Spill.Add(e) }
+func (s *Store) AddToSpill(e *Entry) {
+	s.Spill.Add(e)
+	s.shared.warnOf(e)
+}
 
 // SpillMayShow reports whether a lookup with this view may read the disk, and change the store.
 func (s *Store) SpillMayShow(view *View) bool {

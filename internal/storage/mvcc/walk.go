@@ -26,7 +26,7 @@ func (w *Walk) Step(visit func(*Entry)) {
 		e := w.left[0]
 		w.left[0] = nil
 		w.left = w.left[1:]
-		if e.diverted || w.store.Has(e) {
+		if e.is(diverted) || w.store.Has(e) {
 			bytes += e.Bytes()
 			visit(e)
 		}

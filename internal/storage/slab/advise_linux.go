@@ -2,7 +2,7 @@ package slab
 
 import "golang.org/x/sys/unix"
 
-const releaseAdvice = unix.MADV_DONTNEED
+const releaseAdvice, releaseSharedAdvice = unix.MADV_DONTNEED, unix.MADV_REMOVE
 
 // forbidHugePages keeps mem on small pages. The first touch of a huge page can
 // stall for milliseconds, and every class would hold a partly used one. A

@@ -41,7 +41,7 @@ func TestACrowdShutsOutOnlyItsOwnKind(t *testing.T) {
 // Writes that were under way when their crowd filled up must all be stored.
 func TestASegmentOutgrowsTheLargestClass(t *testing.T) {
 	for _, arena := range []*slab.Arena{mapped(t), slab.NewOnHeap()} {
-		x := newIndex(arena)
+		x := newIndex(arena, nil)
 		for x.depth < maxDepth {
 			x.deepen()
 		}

@@ -1,0 +1,4 @@
+package seqlock
+
+func orderWrites()
+func orderReads()

@@ -1,0 +1,59 @@
+package slab
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// NewShared returns an Arena that other processes can read; see ReadOnly.
+func NewShared() (*Arena, error) {
+	fd, err := unix.MemfdCreate("waypoint-store", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	a := &Arena{file: os.NewFile(uintptr(fd), "shared store")}
+	if err := errors.Join(a.file.Chmod(0o400), a.file.Truncate(fileBytes), sealSize(a.file)); err != nil {
+		return nil, errors.Join(err, a.file.Close())
+	}
+	if a.shared, err = mapFile(a.file, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		return nil, errors.Join(err, a.file.Close())
+	}
+	return a, nil
+}
+
+// sealSize keeps readers from ever faulting past the file's end.
+func sealSize(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
+	return os.NewSyscallError("fcntl", err)
+}
+
+// ReadOnly returns a file for Map, through which nothing can be written. The memory has no name,
+// and only this user may open it again.
+func (a *Arena) ReadOnly() (*os.File, error) {
+	return os.Open(fmt.Sprint("/proc/self/fd/", a.file.Fd()))
+}
+
+// mapFile maps the whole file where huge pages can back it. That takes addresses, but no memory.
+func mapFile(file *os.File, protection int) ([]byte, error) {
+	room, err := unix.MmapPtr(-1, 0, nil, fileBytes+hugeBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	all, skip := unsafe.Slice((*byte)(room), fileBytes+hugeBytes), -uintptr(room)%hugeBytes
+	mem := all[skip:][:fileBytes:fileBytes]
+	if _, err := unix.MmapPtr(int(file.Fd()), 0, unsafe.Pointer(&mem[0]), fileBytes, protection, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+		unmapFile(all)
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	unmapFile(all[:skip])
+	unmapFile(all[skip+fileBytes:])
+	if err := unix.Madvise(mem, unix.MADV_DONTDUMP); err != nil { // a core dump would fill every hole
+		unmapFile(mem)
+		return nil, os.NewSyscallError("madvise", err)
+	}
+	return mem, nil
+}

@@ -1,0 +1,19 @@
+//go:build !linux
+
+package slab
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+var errNotLinux = fmt.Errorf("a shared store needs Linux: %w", errors.ErrUnsupported)
+
+// NewShared fails.
+func NewShared() (*Arena, error) { return nil, errNotLinux }
+
+// ReadOnly fails.
+func (*Arena) ReadOnly() (*os.File, error) { return nil, errNotLinux }
+
+func mapFile(*os.File, int) ([]byte, error) { return nil, errNotLinux }
