@@ -3,6 +3,7 @@
 package conformance
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -99,9 +101,42 @@ func (s *stage) crowd(result string, read step, loads *atomic.Int32) {
 
 func slowLoader(s *stage) {
 	var loads atomic.Int32
-	load := s.load("k", func() string { loads.Add(1); time.Sleep(6 * time.Second); return "row" })
+	load := s.load("k", func() string { loads.Add(1); time.Sleep(1700 * time.Millisecond); return "row" })
 	load.TTLMs = 1500
 	s.crowd("row", load, &loads)
+}
+
+// The relay keeps the lease for its first holder, so no stall can end it. The load lasts until its
+// holder has renewed the lease, and another caller has asked for it, after 6 s.
+func verySlowLoader(s *stage) {
+	var holder string
+	var began time.Time
+	var late sync.Map
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] != "WP.LOAD" || len(words) < 5 {
+			return pass()
+		}
+		if holder == "" {
+			holder, began = words[4], time.Now()
+		}
+		late.Store(words[3], time.Since(began) > 6*time.Second)
+		if reply := pass(); words[4] == holder || bytes.Contains(reply, []byte("\r\nrow\r\n")) {
+			return reply
+		}
+		return append(resp.AppendBulk(resp.AppendArray(nil, 3), words[2]), "$-1\r\n$-1\r\n"...)
+	})
+	waited, wait := make(chan string, 1), s.encode(cache, s.load("k", func() string { return "loaded twice" }))
+	load := s.load("k", func() string {
+		go func() { _, got, _ := s.post("/run", []string{token.New}, wait); waited <- got }()
+		for _, verb := range []string{"RENEW", "LEASE"} {
+			testutil.Eventually(s.T, "a late "+verb+" comes", func() bool { is, _ := late.Load(verb); return is == true || len(waited) > 0 })
+		}
+		return "row"
+	})
+	s.want("row", cache, load)
+	if got := <-waited; got != "row" {
+		s.spoil("the caller that waited got %q", got)
+	}
 }
 
 func impatientCaller(s *stage) {

@@ -48,6 +48,7 @@ var stories = []struct {
 	{"callers that miss a page together share a query", patiently(pageIsShared)},
 	{"an outage during a page leaves the token short", patiently(outageInAPage)},
 	{"a slow loader keeps its lease and its TTL", patiently(slowLoader)},
+	{"a load of over 5 s is shared", patiently(verySlowLoader)},
 	{"a caller waits for another's load only until its own deadline", patiently(impatientCaller)},
 	{"a user that may only read gets the row", patiently(readOnlyUser)},
 	{"a task uses two clusters through one header", twoClusters},
