@@ -52,6 +52,9 @@ var (
 	// ErrNoSession means that the call's context carries no Session. It was not
 	// sent, because a read without the task's token could be stale.
 	ErrNoSession = errors.New("waypoint: no session in the context; add the task's with client.WithSession")
+	// ErrNoRow says that the database has no row, in a call with RowOptions.AbsentTTL. A Loader
+	// returns it, and then so does GetOrLoadRow.
+	ErrNoRow = errors.New("waypoint: the database has no such row")
 	// ErrNoToken means that a request, response or message came without its
 	// token: something on the way has dropped it.
 	ErrNoToken = errors.New("waypoint: the " + Header + " header is missing")

@@ -35,7 +35,9 @@ type slot struct {
 	key, group string
 	generation generation
 	value      []byte
-	ticket     []byte
+	// absent says that the cache, or else the last load, has found no row.
+	absent bool
+	ticket []byte
 	// known is a revision that the primary had reached before the last load began.
 	known int64
 	// row is what that load gave, and verdict what the cache said to it.
@@ -65,8 +67,10 @@ func (s *slot) take(stored []byte) {
 	}
 }
 
+func (s *slot) found() bool { return s.value != nil || s.absent }
+
 func (f *filler) dropFound() {
-	f.missing = slices.DeleteFunc(f.missing, func(s *slot) bool { return s.value != nil })
+	f.missing = slices.DeleteFunc(f.missing, (*slot).found)
 }
 
 func (f *filler) getOne(ctx context.Context, key string) ([]byte, error) {
@@ -74,12 +78,15 @@ func (f *filler) getOne(ctx context.Context, key string) ([]byte, error) {
 	if err := f.get(ctx); err != nil {
 		return nil, err
 	}
+	if s.value == nil {
+		return nil, ErrNoRow
+	}
 	return s.value, nil
 }
 
 func (f *filler) get(ctx context.Context) error {
 	session, err := SessionFrom(ctx)
-	if err = errors.Join(err, checkTTL(f.opts.TTL)); err != nil {
+	if err = errors.Join(err, checkTTL(f.opts.TTL), checkTTL(f.opts.AbsentTTL)); err != nil {
 		return err
 	}
 	// Only WP.LOAD knows which values are too old for a session that has bypassed the cache.
@@ -153,7 +160,7 @@ func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) e
 		}
 		own := options
 		if s.generation != nil {
-			own = slices.Concat(options, []string{"GROUP", string(s.generation)})
+			own = slices.Concat([]string{"GROUP", string(s.generation)}, options)
 		}
 		b.addRead("WP.LOAD", s.key, 2, own...)
 	}
@@ -164,11 +171,22 @@ func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) e
 	for i, s := range slots {
 		// The server has judged the value. One that was set has no generation.
 		s.value, s.ticket = bytes.TrimPrefix(values[2*i], s.generation), values[2*i+1]
+		if s.absent = string(s.ticket) == "ABSENT"; s.absent {
+			s.value = nil
+		}
 	}
 	return nil
 }
 
-// query loads the missing keys. It returns those that have rows, and the others.
+// lookUp takes absences too, if the call caches them.
+func (f *filler) lookUp(ctx context.Context, slots []*slot, options ...string) error {
+	if f.opts.AbsentTTL != 0 {
+		options = append(options, "ABSENT")
+	}
+	return f.client.lookUp(ctx, slots, options...)
+}
+
+// query loads the missing keys. It returns those that have a row or an absence to cache, and the others.
 func (f *filler) query(ctx context.Context) (present, absent []*slot, err error) {
 	if len(f.missing) == 0 {
 		return nil, nil, nil
@@ -178,7 +196,9 @@ func (f *filler) query(ctx context.Context) (present, absent []*slot, err error)
 		keys[i] = s.key
 	}
 	rows, err := f.loader.loadRows(ctx, f.from, keys)
-	if err != nil {
+	if f.opts.AbsentTTL != 0 && len(keys) == 1 && errors.Is(err, ErrNoRow) {
+		rows = nil
+	} else if err != nil {
 		// An error is how the loader of one row says that there is none.
 		if len(keys) == 1 && !errors.Is(err, ctx.Err()) {
 			f.noteAbsent(ctx, f.missing)
@@ -187,6 +207,10 @@ func (f *filler) query(ctx context.Context) (present, absent []*slot, err error)
 	}
 	for _, s := range f.missing {
 		row, exists := rows[s.key]
+		if s.absent = !exists && f.opts.AbsentTTL != 0 && f.from == Primary && !f.uncached; s.absent {
+			present = append(present, s)
+			continue
+		}
 		if !exists {
 			absent = append(absent, s)
 			continue
@@ -266,6 +290,9 @@ func (f *filler) loadAndFill(ctx context.Context) error {
 			stale := errors.Is(s.verdict, ErrStale)
 			unjudged := Retryable(s.verdict) || errors.Is(s.verdict, ErrBadID) || errors.Is(s.verdict, ErrNoPerm) || errors.Is(s.verdict, ErrOOM)
 			switch {
+			case s.absent && s.verdict != nil:
+				markBypassed(ctx, s.key)
+			case s.absent:
 			case s.verdict == nil:
 				s.value = s.row.Value
 			case stale && !again, unjudged && f.from != Primary:
@@ -309,6 +336,10 @@ func (f *filler) sendFills(ctx context.Context, slots []*slot) (verdicts []error
 	b.takesStale = true
 	ttl := f.lease.stretch(f.opts.TTL)
 	for _, s := range slots {
+		if s.absent {
+			b.addStore("WP.FILL", s.key, s.generation, f.lease.stretch(f.opts.AbsentTTL), 0, s.ticket, []byte("ABSENT"))
+			continue
+		}
 		value := s.generation.tag(s.row.Value)
 		if err := checkValue(value); err != nil {
 			return nil, err

@@ -38,7 +38,7 @@ func (f *filler) awaitTurn(ctx context.Context) error {
 			return err
 		}
 		f.lease.began = time.Now()
-		if err := f.client.lookUp(ctx, f.missing[1:]); err != nil || f.lease.slot.value == nil {
+		if err := f.lookUp(ctx, f.missing[1:]); err != nil || !f.lease.slot.found() {
 			return err
 		}
 	}
@@ -49,10 +49,10 @@ func (f *filler) awaitLease(ctx context.Context, giveUpAt time.Time) error {
 	s := f.lease.slot
 	f.lease.refusal = nil
 	for pause := minPoll; time.Now().Before(giveUpAt); pause = min(2*pause, maxPoll) {
-		err := f.client.lookUp(ctx, []*slot{s}, "LEASE", f.lease.id)
+		err := f.lookUp(ctx, []*slot{s}, "LEASE", f.lease.id)
 		if errors.Is(err, ErrNoPerm) {
 			f.lease.refusal = err
-			return f.client.lookUp(ctx, []*slot{s})
+			return f.lookUp(ctx, []*slot{s})
 		}
 		if s.value != nil || s.ticket != nil || err != nil {
 			return err

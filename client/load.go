@@ -54,6 +54,9 @@ func (load valueLoader) loadRows(ctx context.Context, _ Source, keys []string) (
 type RowOptions struct {
 	// TTL is zero for none.
 	TTL time.Duration
+	// AbsentTTL, if set, is how long to cache that the primary has no row. Calls that set it then load
+	// nothing, and other reads miss. Delete the key after an insert, as after any other commit.
+	AbsentTTL time.Duration
 	// Group, if set, lets Invalidate drop the row. Every read of the key must then name it.
 	// A value from Set is in no group: it is returned, and Invalidate leaves it.
 	Group string
@@ -102,8 +105,8 @@ func (c *Client) GetOrLoadRow(ctx context.Context, key string, opts RowOptions, 
 
 // GetOrLoadRows is GetOrLoadRow for a page of keys. It reads them in one round trip, and
 // calls load once for all the misses. The rows that a standby lacks, or has too old, take
-// a second call with Primary. The value of a key with no row is nil, and is not cached; no
-// later read-through gives the session a row from before it was deleted.
+// a second call with Primary. The value of a key with no row is nil, which is cached only with AbsentTTL.
+// No later read-through gives the session a row from before it was deleted.
 func (c *Client) GetOrLoadRows(ctx context.Context, keys []string, opts RowOptions, load RowsLoader) ([][]byte, error) {
 	f := filler{client: c, opts: opts, revised: true, loader: load}
 	slots := make(map[string]*slot, len(keys))

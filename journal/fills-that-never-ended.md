@@ -8,7 +8,7 @@ Treating equal revisions as equal rows would not help `GetOrLoad`. Refusing late
 
 Those lost their lease, so an 8 s loader still ran 181 times for one key. A holder now renews, and others wait, for up to a minute. That is a ticket's life, so nothing slower could be cached, and without such a bound the callers of a slower loader would queue for ever. A caller's own deadline ends its wait sooner, with an error. The cost is that a loader which hangs holds up its key's callers for that minute.
 
-The first fix had a region wait from the lower region's fill. But that region loads again only once its fill is cancelled, which can be a whole load later. If the regions began at different moments, their loads went on overlapping. The wait now counts from the last fill of the clash. Only regions that took part in it are waited for, or two that waited for an idle third would begin together. `TestRacingFillsEndWithARowCached` staggers three regions, and with 8 s loaders ends after 5 loads.
+The first fix had a region wait from the lower region's fill. But that region loads again only once its fill is cancelled, which can be a whole load later. If the regions began at different moments, their loads went on overlapping. The wait now counts from the last fill of the clash. Only regions that took part in it are waited for, or two that waited for an idle third would begin together. `TestRacingFillsEndWithARowCached` staggers three regions, and with 8 s loaders ends after 5 loads. Under the first rule it had made 10, and no row was cached.
 
 A replica can time only the fill that it shows, so it allows the lower region twice that and a second. A region that is slower still is overtaken again. Timing the whole run of earlier fills would cover that, but by our reasoning could make a fast, often deleted key wait for many seconds, so it was not built.
 

@@ -29,3 +29,15 @@ The story "a row that the database lacked does not come back", `TestAbsenceCance
 ## Cost
 
 A missing row costs a write, and a tombstone for a minute, which counts against the allowance for deletes of keys that have no value. In that minute every session loads the key from the primary, warming skips it, and a `SetRow` of it is loaded once more. A loader's error costs the same, and drops a cached value that its miss had passed over. No stored format changes.
+
+## Caching an absence
+
+A hundred reads of a missing row made a hundred loads. These options were weighed by reasoning.
+
+| option | verdict |
+| --- | --- |
+| Clients store a marker as the value | `Get`, stock clients and older clients would return the marker. |
+| Loads take the tombstone above for a hit | It is forgotten after a minute, stands for errors too, and often has no version of its own. |
+| A live fill with the digest of an absence, which replicas show only to loads that ask | Chosen. Races, TTLs, groups, eviction and fallbacks then need no new rule. |
+
+`WP.ROWS` has no way to report one, so a hit takes a `WP.LOAD` as well. The tests are the two stories of cached absences, `TestACachedAbsenceIsShownOnlyToLoadsThatAskForOne` and one for each fake. The simulator caches about half of its absences, checks that ordinary reads miss them, and judges a load that is shown one as it does a miss.

@@ -39,9 +39,12 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	m.noteRead(seen, key)
 	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
 	at, value := m.shown(key, seen)
-	hint := value != nil && m.writes[at].isHint()
+	hint := value != nil && (m.writes[at].isHint() || m.writes[at].noRow && !slices.Contains(options, "ABSENT"))
 	if value != nil && !hint && m.writes[at].isOf(option(options, "GROUP")) {
-		return resp.V2.AppendNull(resp.AppendBulk(out, value)), nil
+		if out = resp.AppendBulk(out, value); m.writes[at].noRow {
+			return resp.AppendBulk(out, "ABSENT"), nil
+		}
+		return resp.V2.AppendNull(out), nil
 	}
 	// Its row is newer than the absences that have followed that write.
 	for _, i := range m.placesAfter(key, at) {
@@ -106,6 +109,9 @@ func (m *model) fill(fill write, tokens, ticket string) ([]byte, error) {
 	}
 	last := m.newest(fill.key, func(int) bool { return true })
 	if ticket != strconv.Itoa(last) {
+		if fill.noRow || last >= 0 && m.writes[last].noRow { // a row and an absence that race cancel each other
+			return m.fillAbsent(fill.key, tokens, ticket)
+		}
 		return m.write(tokens)
 	}
 	fill.madeAt = 0

@@ -175,3 +175,27 @@ func TestAFallbackInMidStreamBreaksTheStreamOff(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnAbsenceIsCachedUntilItExpiresOrIsInvalidated(t *testing.T) {
+	cache, ctx, loads := wptest.New(t), begin(t), 0
+	read := func(wantLoads int) {
+		t.Helper()
+		_, err := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{AbsentTTL: time.Hour, Group: "BA"}, func(context.Context, client.Source) ([]byte, int64, error) {
+			loads++
+			return nil, 0, client.ErrNoRow
+		})
+		if !errors.Is(err, client.ErrNoRow) || loads != wantLoads {
+			t.Fatalf("got %v after %d loads, want %d", err, loads, wantLoads)
+		}
+	}
+	read(1)
+	cache.Advance(time.Hour - time.Second)
+	read(1)
+	want(ctx, t, cache, "fare", "")
+	cache.Advance(time.Minute)
+	read(2)
+	if err := cache.Invalidate(ctx, "BA"); err != nil {
+		t.Fatal(err)
+	}
+	read(3)
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -106,6 +107,75 @@ func absenceSparesOtherValues(s *stage) {
 			return rows
 		}, keys...))
 	}
+}
+
+func cachingAbsences(read step) step {
+	read.AbsentMs = 60_000
+	return read
+}
+
+func cachedAbsence(s *stage) {
+	read := func(key, standby, primary string) step {
+		_, group, _ := strings.Cut(key, "@")
+		return cachingAbsences(s.row(key, group, standby, primary))
+	}
+	grouped := "k@" + s.key("group")
+	for key, end := range map[string]step{"deleted": s.del("deleted"), "set": s.set("set", "added"), grouped: {Op: "invalidate", Group: s.key("group")}} {
+		s.want("!NOROW", s.east, read(key, "", ""))
+		s.want("nil !NOROW", s.west, s.get(key), read(key, "unasked 1", "unasked 1"))
+		s.want("ok", s.west, end)
+		s.want("added", s.east, read(key, "old 1", "added 2"))
+	}
+	s.want("added", s.east, read("late", "", "added 1"))
+
+	all := func(_ string, keys []string) []string { return slices.Repeat([]string{"row 1"}, len(keys)) }
+	s.want("nil,nil", s.east, cachingAbsences(s.page(noRows, "a", "c")))
+	s.want("nil,row,nil", s.west, cachingAbsences(s.page(all, "a", "b", "c")))
+	s.want("row", s.west, s.page(all, "a"))
+
+	brief := read("brief", "", "")
+	brief.AbsentMs, brief.TTLMs = 100, 0
+	s.want("!NOROW", s.east, brief)
+	testutil.Eventually(s.T, "the absence expires", func() bool {
+		_, got, _ := s.post("/run", []string{s.token}, s.encode(s.east, read("brief", "added 1", "added 1")))
+		return got == "added"
+	})
+}
+
+func racingAbsence(s *stage) {
+	west, other := s.cluster.Client("us-west-1"), client.NewSession()
+	ctx := client.WithSession(s.Context(), other)
+	for key, race := range map[string]func(key string) error{
+		"insert": func(key string) error { return west.Del(ctx, key) },
+		"load": func(key string) error {
+			_, err := west.GetOrLoad(ctx, key, 0, func(context.Context) ([]byte, error) { return []byte("raced"), nil })
+			return err
+		},
+	} {
+		s.want("nil", s.east, cachingAbsences(s.page(func(string, []string) []string {
+			if err := race(s.key(key)); err != nil {
+				s.Error(err)
+			}
+			return nil
+		}, key)))
+		s.token += "." + other.Export()
+		s.want("added", s.east, cachingAbsences(s.row(key, "", "old 1", "added 2")))
+	}
+
+	// A session that has fallen back to the row is not then told that there is none.
+	s.want("nil", s.east, cachingAbsences(s.page(noRows, "k")))
+	added := cachingAbsences(s.row("k", "", "", "added 1"))
+	s.want("added", s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), added)
+	s.want("added", s.east, added)
+
+	// Nor is one whose absence was refused given an older row.
+	s.token = token.New
+	s.want("nil", s.refusing("OOM", "WP.FILL"), cachingAbsences(s.page(noRows, "full")))
+	told := s.token
+	s.token = token.New
+	s.want("held", s.east, s.row("full", "", "held 1", "held 1"))
+	s.token += "." + told
+	s.wantNoRow("full")
 }
 
 func fullCache(s *stage) {

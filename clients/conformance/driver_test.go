@@ -71,6 +71,8 @@ type step struct {
 	LagMs int `json:"lagMs"`
 	// WaitMs, if set, is a load's deadline, after which its result is "!TRYAGAIN".
 	WaitMs int `json:"waitMs,omitempty"`
+	// AbsentMs, if set, is how long a row or a page caches that there is no row.
+	AbsentMs int `json:"absentMs,omitempty"`
 
 	Headers map[string]string `json:"headers,omitempty"`
 	Steps   []step            `json:"steps,omitempty"`
@@ -197,7 +199,7 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.WaitMs)*time.Millisecond)
 		defer cancel()
 	}
-	ttl := time.Duration(s.TTLMs) * time.Millisecond
+	ttl, absentTTL := time.Duration(s.TTLMs)*time.Millisecond, time.Duration(s.AbsentMs)*time.Millisecond
 	switch s.Op {
 	case "get":
 		value, _, err := cache.Get(ctx, s.Key)
@@ -221,11 +223,11 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	case "invalidate":
 		return "ok", cache.Invalidate(ctx, s.Group)
 	case "row":
-		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, Group: s.Group, StandbyLag: s.lag}, s.loadRow)
+		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, AbsentTTL: absentTTL, Group: s.Group, StandbyLag: s.lag}, s.loadRow)
 		return show(value), err
 	case "page":
 		groupOf := func(key string) string { _, group, _ := strings.Cut(key, "@"); return group }
-		values, err := cache.GetOrLoadRows(ctx, s.Keys, client.RowOptions{TTL: ttl, GroupOf: groupOf, StandbyLag: s.lag}, s.loadRows)
+		values, err := cache.GetOrLoadRows(ctx, s.Keys, client.RowOptions{TTL: ttl, AbsentTTL: absentTTL, GroupOf: groupOf, StandbyLag: s.lag}, s.loadRows)
 		return show(values...), err
 	case "fallbacks":
 		return fmt.Sprint(cache.Stats().Fallbacks), nil
@@ -325,7 +327,7 @@ func (s step) loadRows(ctx context.Context, from client.Source, keys []string) (
 func (s step) loadRow(ctx context.Context, from client.Source) (value []byte, revision int64, err error) {
 	body, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL+sourcePaths[from], "")
 	if err == nil && len(body) == 0 {
-		err = errors.New("NOROW")
+		err = client.ErrNoRow
 	} else if err == nil {
 		_, err = fmt.Sscan(string(body), &value, &revision)
 	}
@@ -370,11 +372,14 @@ func codeOf(err error) string {
 	for code, sentinel := range map[string]error{
 		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
 		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost, "STALE": client.ErrStale, "BUSY": client.ErrBusy,
-		"BADID": client.ErrBadID, "NOPERM": client.ErrNoPerm,
+		"BADID": client.ErrBadID, "NOPERM": client.ErrNoPerm, "NOROW": client.ErrNoRow,
 	} {
 		if errors.Is(err, sentinel) {
 			return code
 		}
+	}
+	if errors.Is(err, client.ErrUnavailable) {
+		return "UNAVAILABLE"
 	}
 	return err.Error()
 }

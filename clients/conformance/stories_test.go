@@ -39,6 +39,8 @@ var stories = []struct {
 	{"a write of a lower revision takes no session back", patiently(writeComesLate)},
 	{"a row that the cache did not take is not followed by an older one", patiently(bypassedRow)},
 	{"a row that the database lacked does not come back", patiently(absentRow)},
+	{"an absence is cached, and ends as a row does", patiently(cachedAbsence)},
+	{"a cached absence is judged as a row is", patiently(racingAbsence)},
 	{"a full cache gives the primary's row", patiently(fullCache)},
 	{"warming reads the primary", warmingReadsThePrimary},
 	{"warming loses to a delete on a slow clock", warmingNeedsNoClocks},

@@ -57,3 +57,22 @@ func TestAbsenceErasesNoValueThatItsMissPassedOver(t *testing.T) {
 	}
 	expectAfterToken(t, c, "WP.GET fare "+set, "*[$455]")
 }
+
+func TestACachedAbsenceIsShownOnlyToLoadsThatAskForOne(t *testing.T) {
+	c := start(t).dial()
+	miss := c.Do("WP.LOAD", "k", "new", "ABSENT")
+	told := textOf(t, c, "WP.FILL", "k", "", string(miss.Elems[0].Text), string(miss.Elems[2].Text), "ABSENT", "PX", "3600000")
+	for command, want := range map[string]string{"EXISTS k": ":0", "TTL k": ":-2", "KEYS *": "*[]", "EXPIRE k 9": ":0"} {
+		c.Expect(command, want)
+	}
+	for _, read := range []string{"WP.GET", "WP.MGET", "WP.ROWS", "WP.LOAD"} {
+		if got := c.Do(read, "k", told); got.Elems[1].Text != nil || read == "WP.LOAD" && got.Elems[2].Text[0] != '!' {
+			t.Errorf("%s gave %v", read, got)
+		}
+	}
+	expectAfterToken(t, c, "WP.LOAD k "+told+" LEASE me ABSENT", "*[$ $ABSENT]")
+	c.Expect("DEL k", ":0")
+	if got := c.Do("WP.LOAD", "k", textOf(t, c, "WP.SYNC", told, "ALL"), "ABSENT"); got.Elems[1].Text != nil {
+		t.Errorf("after a delete, it gave %v", got)
+	}
+}

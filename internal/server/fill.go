@@ -18,7 +18,7 @@ import (
 
 var (
 	errRevision     = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
-	errAbsent       = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no other option")
+	errAbsent       = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no option but PX, with which the value may be a group's prefix")
 	errRetainOption = errors.New("ERR WP.RETAIN takes no option; in place of STANDBY, send WP.LOAD before you read each row")
 	errPrefix       = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
 )
@@ -46,6 +46,9 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 	options := new(wire.LoadOptions)
 	for ; len(args) > 0; args = args[2:] {
 		switch {
+		case len(args) == 1 && is(args[0], "ABSENT"):
+			options.Absences = true
+			return options, nil
 		case len(args) > 1 && (is(args[0], "PREFIX") || is(args[0], "GROUP")) && options.Prefix == nil:
 			if len(args[1]) > keyspace.MaxKeyBytes {
 				return nil, errPrefix
@@ -80,7 +83,9 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	rest, takes := args[5:], takesTTL|takesRevision
 	absent := len(rest) > 0 && is(rest[0], "ABSENT")
 	if absent {
-		if rest = rest[1:]; len(rest) > 0 || len(args[2]) > 0 {
+		rest = rest[1:]
+		cached := len(rest) == 2 && is(rest[0], "PX") && len(keyspace.GenerationOf(args[2])) == len(args[2])
+		if !cached && len(rest)+len(args[2]) > 0 {
 			return errAbsent
 		}
 	}

@@ -2,7 +2,7 @@ import { Fallbacks } from "./bypass.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
-import { type Cache, Filler, type Group, type Loaded, type LoadOptions, type Revision, revisionOption, type Source, type StandbyOptions } from "./load.js";
+import { type Cache, Filler, type Group, type Loaded, type LoadOptions, type RevisedOptions, type Revision, revisionOption, type Source } from "./load.js";
 import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
 import { MESSAGE_HEADER, type MessageId } from "./message.js";
 import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
@@ -38,12 +38,12 @@ export interface IdOptions {
   id?: MessageId;
 }
 
-export interface RowOptions extends LoadOptions, StandbyOptions {
+export interface RowOptions extends RevisedOptions {
   /** Lets `invalidate` drop the row. Every read of the key must then name it. */
   group?: string;
 }
 
-export interface PageOptions extends LoadOptions, StandbyOptions {
+export interface PageOptions extends RevisedOptions {
   group?: Group;
 }
 
@@ -189,13 +189,15 @@ export class Client {
    * that row is lower.
    */
   async getOrLoadRow(key: string, load: (from: Source) => Promise<Loaded>, options: RowOptions = {}): Promise<Buffer> {
-    return (await this.getOrLoadRows([key], async (from) => new Map([[key, await load(from)]]), options))[0]!;
+    const [row] = await this.getOrLoadRows([key], async (from) => new Map([[key, await load(from)]]), options);
+    if (!row) throw new WaypointError("NOROW", "the database has no such row");
+    return row;
   }
 
   /**
    * `getOrLoadRow` for a page of keys, with one round trip, and one call of `load` for all the misses. That leaves out
-   * the keys that have no row. Their values are null, and are not cached. The rows that a standby lacks, or has too
-   * old, take a second call with "primary".
+   * the keys that have no row. Their values are null, which is cached only with `absentTtlMs`. The rows that a standby
+   * lacks, or has too old, take a second call with "primary".
    */
   async getOrLoadRows(keys: readonly string[], load: (from: Source, keys: string[]) => Promise<ReadonlyMap<string, Loaded>>, options: PageOptions = {}): Promise<Value[]> {
     const checked = async (from: Source, missing: string[]) => {

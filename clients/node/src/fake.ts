@@ -54,6 +54,8 @@ interface Write {
   step?: number;
   /** The places of writes that came before a message's, and were made after it. */
   losesTo?: number[];
+  /** Is set for a cached absence, to its generation. */
+  noRow?: string;
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -160,10 +162,13 @@ class Model implements Backend {
       case "WP.LOAD": {
         const past = this.#afterReading([key], args[1]);
         const seen = this.#newest(key, past);
-        const value = this.#row(seen);
-        const needsPrimary = (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
+        const [value, w] = [this.#row(seen), this.writes[seen]];
+        const noRow = w && w.expires > this.elapsed ? w.noRow : undefined;
+        const generation = String(option(args.slice(2), "GROUP") ?? "");
+        if (args.at(-1) === "ABSENT" && noRow?.startsWith(generation)) return [this.#tokenOf(past), Buffer.from(noRow), Buffer.from("ABSENT")];
+        const needsPrimary = noRow !== undefined || (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
         const inNoGroup = this.writes[seen]?.madeAt && !hasGeneration(String(value));
-        const hit = value !== null && (inNoGroup || String(value).startsWith(String(option(args.slice(2), "GROUP") ?? "")));
+        const hit = value !== null && (inNoGroup || String(value).startsWith(generation));
         return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from((needsPrimary ? "!" : "") + this.#ticket(key, seen))];
       }
       case "WP.SET":
@@ -174,6 +179,7 @@ class Model implements Backend {
         return this.#writeAll(args[0], args.slice(1));
       case "WP.FILL": {
         const ticket = String(args[3]).replace(/^!/, "");
+        if (args[4] === "ABSENT" && args[5]) return this.#fill({ ...this.#newWrite(key, undefined, args.slice(5)), noRow: String(args[1]) }, args[2], ticket);
         if (args[4] === "ABSENT") return this.#fillAbsent(key, args[2], Number(ticket));
         return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], ticket);
       }
@@ -236,7 +242,10 @@ class Model implements Backend {
     const earlier = this.writes.filter((w) => w.key === fill.key);
     const known = earlier.reduce((highest, w) => (w.revision > highest ? w.revision : highest), -1n);
     if (fill.revision >= 0 && fill.revision < known) throw new WaypointError("STALE", `load the row again from the primary; known revision ${known}`);
-    const lost = ticket !== String(this.#newest(fill.key, EVERY_WRITE));
+    const last = this.#newest(fill.key, EVERY_WRITE);
+    const lost = ticket !== String(last);
+    // A row and an absence that race cancel each other.
+    if (lost && (fill.noRow ?? this.writes[last]?.noRow) !== undefined) return this.#fillAbsent(fill.key, token, Number(ticket));
     return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
   }
 

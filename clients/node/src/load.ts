@@ -31,7 +31,12 @@ export interface LoadOptions {
   waitMs?: number;
 }
 
-export interface StandbyOptions {
+export interface RevisedOptions extends LoadOptions {
+  /**
+   * How long to cache that the primary has no row. Calls that set it then load nothing, and other reads miss. The loader
+   * of one row says so by throwing a WaypointError with the code NOROW, as `getOrLoadRow` then does.
+   */
+  absentTtlMs?: number;
   /** Is called after a miss. If it is absent, fails, or reports 30 s or more, the loader is asked for "primary". */
   standbyLagMs?: LagReport;
 }
@@ -82,6 +87,8 @@ type Rows = ReadonlyMap<string, { value: string | Uint8Array; revision?: Revisio
 class Slot {
   generation: Buffer = EMPTY;
   value: Buffer | null = null;
+  /** The cache, or else the last load, has found no row. */
+  absent = false;
   ticket: Buffer | null = null;
   /** A revision that the primary had reached before the last load began. */
   known = 0n;
@@ -91,8 +98,14 @@ class Slot {
 
   constructor(readonly key: string, readonly group: string | undefined) {}
 
+  get found(): boolean {
+    return this.value !== null || this.absent;
+  }
+
   /** Takes the reply to a WP.LOAD, whose server has judged the value. One that was set has no generation. */
   takeReply(stored: Buffer | null = null, ticket: Buffer | null = null): void {
+    this.absent = String(ticket) === "ABSENT";
+    if (this.absent) return;
     [this.value, this.ticket] = [stored, ticket];
     this.take(stored);
   }
@@ -117,12 +130,12 @@ export class Filler {
 
   constructor(
     private readonly cache: Cache,
-    private readonly options: LoadOptions & StandbyOptions,
+    private readonly options: RevisedOptions,
     private readonly load: (from: Source, keys: string[]) => Promise<Rows>,
     private from: Source,
   ) {
-    const { ttlMs, waitMs = 0 } = options;
-    if (ttlMs !== undefined) checkedTtl(ttlMs);
+    const { ttlMs, absentTtlMs, waitMs = 0 } = options;
+    for (const ms of [ttlMs, absentTtlMs]) if (ms !== undefined) checkedTtl(ms);
     if (typeof waitMs !== "number" || !(waitMs >= 0)) throw new WaypointError("INVALID", `waitMs is ${waitMs}; it must be a number from 0`);
   }
 
@@ -149,7 +162,7 @@ export class Filler {
   }
 
   #dropFound(): void {
-    this.#missing = this.#missing.filter((slot) => !slot.value);
+    this.#missing = this.#missing.filter((slot) => !slot.found);
   }
 
   /** Takes the groups' generations, and perhaps the values, from one snapshot. */
@@ -185,7 +198,7 @@ export class Filler {
       // No reply is taken unless all are, or a late one would give a value to a key that has fallen back.
       (await this.cache.together(rest.map((slot) => (cache) => this.#lookUp(cache, slot)))).forEach((reply, i) => rest[i]!.takeReply(...reply));
       this.#dropFound();
-      if (!leased.value) return refusal;
+      if (!leased.found) return refusal;
     }
     return undefined;
   }
@@ -196,7 +209,7 @@ export class Filler {
     try {
       for (let pause = 2; performance.now() < came + LOADER_PATIENCE_MS; pause = Math.min(2 * pause, MAX_POLL_MS)) {
         slot.takeReply(...(await this.#lookUp(this.cache, slot, "LEASE", this.#id)));
-        if (slot.value || slot.ticket) return undefined;
+        if (slot.found || slot.ticket) return undefined;
         if (performance.now() - came >= (this.options.waitMs ?? Infinity)) throw new WaitedOut("TRYAGAIN", "another caller is still loading the key");
         await sleep((pause * (1 + Math.random())) / 2);
       }
@@ -211,13 +224,16 @@ export class Filler {
   }
 
   #lookUp(cache: Cache, { key, generation }: Slot, ...options: Argument[]): Promise<(Buffer | null)[]> {
-    return cache.call("WP.LOAD", [key], generation.length ? [...options, "GROUP", generation] : options);
+    if (generation.length) options.push("GROUP", generation);
+    if (this.options.absentTtlMs) options.push("ABSENT");
+    return cache.call("WP.LOAD", [key], options);
   }
 
-  /** Loads the missing keys. Returns those that have rows, and the others. */
+  /** Loads the missing keys. Returns those that have a row or an absence to cache, and the others. */
   async #query(): Promise<[present: Slot[], absent: Slot[]]> {
     const keys = this.#missing.map((slot) => slot.key);
-    const rows = await this.load(this.from, keys).catch(async (error: unknown) => {
+    const rows = await this.load(this.from, keys).catch(async (error: unknown): Promise<Rows> => {
+      if (this.options.absentTtlMs && keys.length === 1 && hasCode(error, "NOROW")) return new Map();
       // An error is how the loader of one row says that there is none. A result of the wrong type says nothing.
       if (keys.length === 1 && !hasCode(error, "INVALID")) await this.#noteAbsent(this.#missing);
       throw error;
@@ -231,6 +247,10 @@ export class Filler {
       }
     }
     const absent = this.#missing.filter((slot) => !rows.has(slot.key));
+    if (this.options.absentTtlMs && this.from === "primary" && !this.#uncached) {
+      for (const slot of absent) slot.absent = true;
+      return [this.#missing, []];
+    }
     if (this.from === "primary") await this.#noteAbsent(absent);
     return [present, absent];
   }
@@ -303,16 +323,19 @@ export class Filler {
   /** Returns why the cache did not take the row, if it did not. */
   #fill(cache: Cache, slot: Slot): Promise<unknown> {
     const took = performance.now() - this.#began; // servers count a TTL from the miss
-    const { ttlMs } = this.options;
+    const ttlMs = slot.absent ? this.options.absentTtlMs : this.options.ttlMs;
     const expiry = ttlMs === undefined ? [] : ["PX", Math.ceil(checkedTtl(ttlMs) + (took > RENEW_MS ? took : 0))];
-    const filling = cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
+    const [row, options] = slot.absent ? [EMPTY, ["ABSENT", ...expiry]] : [slot.row, [...expiry, ...slot.revision]];
+    const filling = cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, row])], [slot.ticket ?? "", ...options]);
     return filling.then(() => undefined, (error: unknown) => error);
   }
 
   /** A row that was refused is given uncached, or is missing again. */
   #judge(slot: Slot, refusal: unknown, again: boolean): void {
     const unjudged = outOfReach(refusal) || hasCode(refusal, "BADID", "NOPERM", "OOM");
-    if (!refusal) {
+    if (slot.absent) {
+      if (refusal) mark(this.cache.session, slot.key);
+    } else if (!refusal) {
       slot.value = slot.row;
     } else if (!unjudged && !hasCode(refusal, "STALE")) {
       throw refusal;

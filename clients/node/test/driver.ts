@@ -14,6 +14,7 @@ interface Step {
   ttlMs: number;
   lagMs: number;
   waitMs?: number;
+  absentMs?: number;
   url: string;
   group: string;
   revision?: number;
@@ -45,8 +46,8 @@ async function rows(url: string, keys: string[]) {
   return new Map(keys.map((key) => [key, { value }]));
 }
 
-async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, waitMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
-  const options = { ttlMs: ttlMs || undefined, waitMs };
+async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, waitMs, absentMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
+  const options = { ttlMs: ttlMs || undefined, waitMs, absentTtlMs: absentMs };
   const standbyLagMs = () => (lagMs < 0 ? Promise.reject(new Error("the standby is down")) : lagMs);
   const id = headers && ["set", "del", "atomic"].includes(op) ? new MessageId(headers, step) : undefined;
   switch (op) {

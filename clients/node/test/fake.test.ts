@@ -171,3 +171,16 @@ inSession("the fake breaks off a stream whose sender has since fallen back", asy
   session.merge("db-0000000000000001");
   await assert.rejects(async () => outlet.cover(), { code: "LATEWRITE" });
 });
+
+inSession("the fake caches an absence until it expires or is invalidated", async () => {
+  const cache = new FakeClient({ ambient: true });
+  let loads = 0;
+  const read = async () => [...(await cache.getOrLoadRows(["fare"], async () => (loads++, new Map()), { absentTtlMs: 3_600_000, group: "BA" })), await cache.get("fare"), loads];
+  assert.deepEqual(await read(), [null, null, 1]);
+  cache.advance(3_599_000);
+  assert.deepEqual(await read(), [null, null, 1]);
+  cache.advance(60_000);
+  assert.deepEqual(await read(), [null, null, 2]);
+  await cache.invalidate("BA");
+  assert.deepEqual(await read(), [null, null, 3]);
+});

@@ -71,6 +71,10 @@ async def awaited_lag(step: Step) -> float:
     return lag(step)
 
 
+def absent_ttl(step: Step) -> float | None:
+    return float(step.get("absentMs", 0)) / 1000 or None
+
+
 def wait_of(step: Step) -> float:
     return float(step.get("waitMs", "inf")) / 1000
 
@@ -110,13 +114,23 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
         case "row":
             return show(
                 client.get_or_load_row(
-                    key, lambda source: row(step, source), ttl, group=step["group"], standby_lag=partial(lag, step)
+                    key,
+                    lambda source: row(step, source),
+                    ttl,
+                    group=step["group"],
+                    standby_lag=partial(lag, step),
+                    absent_ttl=absent_ttl(step),
                 )
             )
         case "page":
             return show(
                 *client.get_or_load_rows(
-                    step["keys"], partial(page, step), ttl, group=group_of, standby_lag=partial(lag, step)
+                    step["keys"],
+                    partial(page, step),
+                    ttl,
+                    group=group_of,
+                    standby_lag=partial(lag, step),
+                    absent_ttl=absent_ttl(step),
                 )
             )
         case "fallbacks":
@@ -191,13 +205,23 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
         case "row":
             return show(
                 await client.get_or_load_row(
-                    key, load_row, ttl, group=step["group"], standby_lag=partial(awaited_lag, step)
+                    key,
+                    load_row,
+                    ttl,
+                    group=step["group"],
+                    standby_lag=partial(awaited_lag, step),
+                    absent_ttl=absent_ttl(step),
                 )
             )
         case "page":
             return show(
                 *await client.get_or_load_rows(
-                    step["keys"], load_page, ttl, group=group_of, standby_lag=partial(awaited_lag, step)
+                    step["keys"],
+                    load_page,
+                    ttl,
+                    group=group_of,
+                    standby_lag=partial(awaited_lag, step),
+                    absent_ttl=absent_ttl(step),
                 )
             )
         case "fallbacks":

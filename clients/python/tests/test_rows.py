@@ -118,3 +118,26 @@ def test_the_fake_breaks_off_a_stream_whose_sender_has_since_fallen_back() -> No
     session.merge("db-0000000000000001")
     with pytest.raises(WaypointError, match="LATEWRITE"):
         finish(outlet.settle())
+
+
+def test_the_fake_caches_an_absence_until_it_expires_or_is_invalidated() -> None:
+    fake, loads = Fake(), []
+    cache = fake.client.using(Session())
+
+    def no_row(source: Source) -> tuple[str, int]:
+        loads.append(source)
+        raise WaypointError("NOROW", "no such fare")
+
+    def read() -> int:
+        with pytest.raises(WaypointError, match="NOROW"):
+            cache.get_or_load_row("fare", no_row, absent_ttl=3600, group="BA")
+        assert cache.get("fare") is None
+        return len(loads)
+
+    assert read() == 1
+    fake.advance(3599)
+    assert read() == 1
+    fake.advance(60)
+    assert read() == 2
+    cache.invalidate("BA")
+    assert read() == 3

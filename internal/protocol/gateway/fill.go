@@ -33,7 +33,8 @@ type Ticket struct {
 	At stamp.Time
 	// Hint says that the row is from a backup, in which read-through calls did not trust it. It stays a miss for them.
 	Hint bool
-	// Absent says that the database had no row for the Miss, so the Fill has no value.
+	// Absent says that the database had no row for the Miss, so the Fill has no value but any generation.
+	// With a TTL, that is cached.
 	Absent bool
 }
 
@@ -143,13 +144,15 @@ func (c *fill) send(g *Gateway) {
 	if packed := g.vetPacked(c.Op, c.Keys[0], c.Value, c.packed); packed != nil { // its version and digest are those of the value as it was written
 		c.request.Record.Value, c.request.Record.Packed = packed, true
 	}
-	if c.Ticket.Absent {
+	if c.Ticket.Absent && expires != 0 {
+		c.request.Record = mvcc.NewNoRow(miss, ticket.At, c.Value, expires)
+	} else if c.Ticket.Absent {
 		c.request.Record = mvcc.Absence(&c.request.Record)
 	}
 	if c.Ticket.Hint {
 		mvcc.InheritDispute(&c.request.Record)
 	}
-	if keyspace.OfGroup(c.Keys[0]) {
+	if keyspace.OfGroup(c.Keys[0]) && !mvcc.IsNoRow(&c.request.Record) {
 		mvcc.SetInterchangeable(&c.request.Record)
 	}
 	if c.Ticket.At-miss.Through > nodeview.MaxLead {

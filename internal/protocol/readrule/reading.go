@@ -117,7 +117,11 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	if marked || rd.req.Outlines && (mayHide || !rd.req.Blind) {
 		k.Value.Outline = rd.keys.OutlineOf(hash, key, k.Record, k.Entry, &rd.View)
 	}
-	if rd.req.ReadsThrough && k.Value.Found && mvcc.IsHint(&k.Record) {
+	if k.Value.Found && mvcc.IsNoRow(&k.Record) {
+		if k.Value.Hint = rd.req.Load != nil && rd.req.Load.Absences; !k.Value.Hint {
+			k.Value = wire.Value{Outline: k.Value.Outline}
+		}
+	} else if rd.req.ReadsThrough && k.Value.Found && mvcc.IsHint(&k.Record) {
 		if !rd.req.KeepsHints {
 			k.Value = wire.Value{Outline: k.Value.Outline}
 		}

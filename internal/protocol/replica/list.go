@@ -27,7 +27,7 @@ func (s *versions) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *w
 		}
 		record, _ := s.store.Find(hash, key, view)
 		// A commit record may set or delete a key that is marked.
-		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) {
+		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) && !mvcc.IsNoRow(&record) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
 		}
 	}

@@ -18,6 +18,8 @@ type LoadOptions struct {
 	// Group says that Prefix is a group's generation. A written value is in no group, so it is a hit
 	// too, unless it has a generation, as a row does that was written back from a backup.
 	Group bool
+	// Absences makes a hit of a cached absence. It is then both found and a hint, as no value is.
+	Absences bool
 	// Since, unless zero, makes a miss of any fill from before that time.
 	Since stamp.Time
 	// Loader, unless zero, asks for the key's lease. A miss is then described only
@@ -61,7 +63,7 @@ func (c *codec) loadOptions(options **LoadOptions) {
 	c.bytes(&o.Prefix, keyspace.MaxKeyBytes)
 	c.time(&o.Since)
 	c.uint(&o.Loader)
-	c.flags(&o.Release, &o.Probe, &o.Renew, &o.Unused, &o.Group)
+	c.flags(&o.Release, &o.Probe, &o.Renew, &o.Unused, &o.Group, &o.Absences)
 	c.uint((*uint64)(&o.Revision))
 	if c.reading {
 		o.Prefix = append([]byte(nil), o.Prefix...)

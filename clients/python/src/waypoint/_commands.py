@@ -128,6 +128,7 @@ class Commands:
         renewer: Renewer,
         standby_lag: LagReport | None,
         wait: float,
+        absent_ttl: TTL,
     ) -> list[bytes | None]:
         async def revised(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int | None]]:
             rows = await load(source, missing)
@@ -137,7 +138,8 @@ class Commands:
 
         if isinstance(keys, str):
             raise WaypointError("INVALID", "get_or_load_rows takes a list of keys")
-        return await Filler(self, renewer, ttl_millis(ttl), revised, "any", standby_lag, wait).get(keys, group)
+        filler = Filler(self, renewer, ttl_millis(ttl), revised, "any", standby_lag, wait, ttl_millis(absent_ttl))
+        return await filler.get(keys, group)
 
     async def warm(self, keys: Keys, load: WarmLoader, ttl: TTL, group: Group, progress: Progress | None) -> Warmed:
         session = Session.current()

@@ -61,14 +61,21 @@ class _Slot:
     group: str | None
     generation: bytes = b""
     value: bytes | None = None
+    absent: bool = False  # the cache, or else the last load, has found no row
     ticket: bytes | None = None
     known: int = 0  # a revision that the primary had reached before the last load began
     row: bytes = b""  # what that load gave
     revision: int | None = None
 
+    @property
+    def found(self) -> bool:
+        return self.value is not None or self.absent
+
     def take_reply(self, stored: bytes | None, ticket: bytes | None) -> None:
         """Takes the reply to a WP.LOAD, whose server has judged the value. One that was set has no generation."""
-        self.value, self.ticket = stored and stored.removeprefix(self.generation), ticket
+        self.absent = ticket == b"ABSENT"
+        if not self.absent:
+            self.value, self.ticket = stored and stored.removeprefix(self.generation), ticket
 
     def take(self, stored: bytes | None) -> None:
         """Takes a stored value, if that is of its generation."""
@@ -77,7 +84,7 @@ class _Slot:
 
     def look_up(self, *options: Word) -> Command:
         prefix = prefix_option(self.generation, "GROUP" if self.group else "PREFIX")
-        return ["WP.LOAD", self.key], [*options, *prefix]
+        return ["WP.LOAD", self.key], [*prefix, *options]
 
 
 class Filler:
@@ -90,11 +97,13 @@ class Filler:
         source: Source,
         standby_lag: LagReport | None = None,
         wait: float = math.inf,
+        absent_millis: int | None = None,
     ) -> None:
         if not (isinstance(wait, int | float) and wait >= 0):
             raise WaypointError("INVALID", f"wait is {wait!r}; it must be a number of seconds from 0")
-        self._standby_lag, self._wait = standby_lag, wait
+        self._standby_lag, self._wait, self._absent_millis = standby_lag, wait, absent_millis
         self._cache, self._renewer, self._millis, self._load, self._source = cache, renewer, millis, load, source
+        self._takes = ["ABSENT"] if absent_millis else []  # the last option of its lookups
         self._missing: list[_Slot] = []
         self._id = ""  # names the call as the holder of a lease
         self._began = 0.0  # when its turn to load did
@@ -123,7 +132,7 @@ class Filler:
         return (await self.get([name], prefix=prefix))[0] or b""
 
     def _drop_found(self) -> None:
-        self._missing = [slot for slot in self._missing if slot.value is None]
+        self._missing = [slot for slot in self._missing if not slot.found]
 
     async def _read(self, with_values: bool) -> None:
         """Takes the groups' generations, and perhaps the values, from one snapshot."""
@@ -157,12 +166,14 @@ class Filler:
             leased, *rest = self._missing
             refusal = await self._await_lease(leased, came)
             self._began = time.monotonic()
-            for slot, reply in zip(rest, await self._cache.call_all([slot.look_up() for slot in rest]), strict=True):
+            for slot, reply in zip(
+                rest, await self._cache.call_all([slot.look_up(*self._takes) for slot in rest]), strict=True
+            ):
                 if isinstance(reply, WaypointError):
                     raise reply
                 slot.take_reply(*reply)
             self._drop_found()
-            if leased.value is None:
+            if not leased.found:
                 await self._choose_source()
                 return refusal
         return None
@@ -171,13 +182,13 @@ class Filler:
         self._id, pause = secrets.token_hex(8), _MIN_POLL
         while time.monotonic() < came + PATIENCE:
             try:
-                slot.take_reply(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id)))
+                slot.take_reply(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id, *self._takes)))
             except WaypointError as error:
                 if error.code != "NOPERM":
                     raise
-                slot.take_reply(*await self._cache.call_quickly(*slot.look_up()))
+                slot.take_reply(*await self._cache.call_quickly(*slot.look_up(*self._takes)))
                 return error
-            if slot.value is not None or slot.ticket:
+            if slot.found or slot.ticket:
                 return None
             if time.monotonic() - came >= self._wait:
                 raise _WaitedOut("TRYAGAIN", "another caller is still loading the key")
@@ -200,13 +211,17 @@ class Filler:
                 self._source = "primary"
 
     async def _query(self) -> tuple[list[_Slot], list[_Slot]]:
-        """Loads the missing keys. Returns those that have rows, and the others."""
+        """Loads the missing keys. Returns those that have a row or an absence to cache, and the others."""
         try:
             rows = await self._load(self._source, [slot.name for slot in self._missing])
-        except Exception:
-            if len(self._missing) == 1:  # an error is how the loader of one row says that there is none
+        except Exception as error:
+            if len(self._missing) != 1:
+                raise
+            # An error is how the loader of one row says that there is none.
+            if not (self._absent_millis and isinstance(error, WaypointError) and error.code == "NOROW"):
                 await self._note_absent(self._missing)
-            raise
+                raise
+            rows = {}
         present = [slot for slot in self._missing if slot.name in rows]
         for slot in present:
             value, slot.revision = rows[slot.name]
@@ -215,6 +230,10 @@ class Filler:
                 detail = f"the primary gave revision {slot.revision}, and the cache knows of {slot.known}"
                 raise WaypointError("STALE", detail)
         absent = [slot for slot in self._missing if slot.name not in rows]
+        if self._absent_millis and self._source == "primary" and not self._uncached:
+            for slot in absent:
+                slot.absent = True
+            return self._missing, []
         if self._source == "primary":
             await self._note_absent(absent)
         return present, absent
@@ -276,6 +295,10 @@ class Filler:
             again, self._source = True, "primary"
 
     def _judge(self, slot: _Slot, refusal: WaypointError | None, again: bool) -> None:
+        if slot.absent:
+            if refusal:
+                mark(slot.key)
+            return
         if refusal is None:
             slot.value = slot.row
             return
@@ -289,15 +312,14 @@ class Filler:
             raise refusal
 
     async def _fill(self, slots: Sequence[_Slot]) -> list[WaypointError | None]:
+        replies = await self._cache.call_all([self._fill_command(slot) for slot in slots])
+        return [reply if isinstance(reply, WaypointError) else None for reply in replies]
+
+    def _fill_command(self, slot: _Slot) -> Command:
         took = time.monotonic() - self._began  # servers count a TTL from the miss
-        expiry = px_option(
-            self._millis + math.ceil(1000 * took) if self._millis and took > RENEW_EVERY else self._millis
-        )
-        commands: list[Command] = [
-            (
-                ["WP.FILL", slot.key, value_word(slot.generation + slot.row)],
-                [slot.ticket or b"", *expiry, *revision_option(slot.revision)],
-            )
-            for slot in slots
-        ]
-        return [reply if isinstance(reply, WaypointError) else None for reply in await self._cache.call_all(commands)]
+        millis, ticket = self._absent_millis if slot.absent else self._millis, slot.ticket or b""
+        expiry = px_option(millis + math.ceil(1000 * took) if millis and took > RENEW_EVERY else millis)
+        if slot.absent:
+            return ["WP.FILL", slot.key, slot.generation], [ticket, "ABSENT", *expiry]
+        row = value_word(slot.generation + slot.row)
+        return ["WP.FILL", slot.key, row], [ticket, *expiry, *revision_option(slot.revision)]

@@ -25,6 +25,12 @@ from .errors import WaypointError
 from .session import Session
 
 
+def _only(rows: list[bytes | None]) -> bytes:
+    if rows[0] is None:
+        raise WaypointError("NOROW", "the database has no such row")
+    return rows[0]
+
+
 class _Base:
     _io: ClassVar[Callable[[], IO]]
     _bound: Session | None = None
@@ -175,6 +181,7 @@ class Client(_Base):
         group: str | None = None,
         standby_lag: Callable[[], float] | None = None,
         wait: float = math.inf,
+        absent_ttl: TTL = None,
     ) -> bytes:
         """`get_or_load` for a row and its revision, which may come from a standby.
 
@@ -184,13 +191,20 @@ class Client(_Base):
 
         `standby_lag` is called after a miss, and reports how many seconds the slowest standby is behind. If it is
         absent, fails, or reports 30 or more, `load` is asked for "primary".
+
+        `absent_ttl` is how long to cache that the primary has no row. Calls that set it then load nothing, and other
+        reads miss. `load` says so by raising a WaypointError with the code NOROW, as this call then does.
         """
-        return (
-            self.get_or_load_rows(
-                [key], lambda source, _: {key: load(source)}, ttl, group=group, standby_lag=standby_lag, wait=wait
-            )[0]
-            or b""
+        rows = self.get_or_load_rows(
+            [key],
+            lambda source, _: {key: load(source)},
+            ttl,
+            group=group,
+            standby_lag=standby_lag,
+            wait=wait,
+            absent_ttl=absent_ttl,
         )
+        return _only(rows)
 
     def get_or_load_rows(
         self,
@@ -201,11 +215,13 @@ class Client(_Base):
         group: Group = None,
         standby_lag: Callable[[], float] | None = None,
         wait: float = math.inf,
+        absent_ttl: TTL = None,
     ) -> list[bytes | None]:
         """`get_or_load_row` for a page of keys, with one round trip, and one call of `load` for all the misses.
 
-        `load` leaves out the keys that have no row. Their values are None, and are not cached. The rows that a standby
-        lacks, or has too old, take a second call with "primary". `group` may be a function that names each key's.
+        `load` leaves out the keys that have no row. Their values are None, which is cached only with `absent_ttl`. The
+        rows that a standby lacks, or has too old, take a second call with "primary".
+        `group` may be a function that names each key's.
         """
 
         async def loaded(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int]]:
@@ -214,7 +230,7 @@ class Client(_Base):
         async def lag() -> float:
             return standby_lag() if standby_lag else float("inf")
 
-        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread, lag, wait))
+        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread, lag, wait, absent_ttl))
 
     def warm(
         self,
@@ -292,13 +308,15 @@ class AsyncClient(_Base):
         group: str | None = None,
         standby_lag: Callable[[], Awaitable[float]] | None = None,
         wait: float = math.inf,
+        absent_ttl: TTL = None,
     ) -> bytes:
         async def loaded(source: Source, _: list[str]) -> dict[str, tuple[Value, int]]:
             return {key: await load(source)}
 
-        return (await self.get_or_load_rows([key], loaded, ttl, group=group, standby_lag=standby_lag, wait=wait))[
-            0
-        ] or b""
+        rows = await self.get_or_load_rows(
+            [key], loaded, ttl, group=group, standby_lag=standby_lag, wait=wait, absent_ttl=absent_ttl
+        )
+        return _only(rows)
 
     async def get_or_load_rows(
         self,
@@ -309,8 +327,9 @@ class AsyncClient(_Base):
         group: Group = None,
         standby_lag: Callable[[], Awaitable[float]] | None = None,
         wait: float = math.inf,
+        absent_ttl: TTL = None,
     ) -> list[bytes | None]:
-        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task, standby_lag, wait)
+        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task, standby_lag, wait, absent_ttl)
 
     async def warm(
         self,

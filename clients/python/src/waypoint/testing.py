@@ -61,6 +61,7 @@ class _Write(NamedTuple):
     message: _Message | None = None
     step: int = 0
     loses_to: int = 0  # the writes that came before a message's, and were made after it
+    no_row: Word | None = None  # the generation of a cached absence
 
 
 _EVERY_WRITE = -1
@@ -207,10 +208,14 @@ class _Model:
             case ["WP.LOAD", key, token, *options]:
                 past = self._after_reading([key], token)
                 seen = self._newest(key, past)
+                no_row: Any = self._no_row(seen)
+                if no_row is not None and options[-1:] == ["ABSENT"] and _is_hit(no_row, self.writes[seen], options):
+                    return [self._token(past), no_row, b"ABSENT"]
                 cached: Any = self._row(seen)
                 if cached is not None and _is_hit(cached, self.writes[seen], options):
                     return [self._token(past), cached, None]
-                needs_primary = cached != self._value(seen) or -1 in self._revisions(key, past, self.elapsed)
+                hint = no_row is not None or cached != self._value(seen)
+                needs_primary = hint or -1 in self._revisions(key, past, self.elapsed)
                 return [self._token(past), None, b"!" * needs_primary + self._ticket(key, seen)]
             case ["WP.SET", key, value, token, *options]:
                 return self._token(self._past(token) | self._store(key, value, options))
@@ -248,6 +253,9 @@ class _Model:
         hint = place >= 0 and self.writes[place].made_at and self.writes[place].revision >= 0
         return None if hint else self._value(place)
 
+    def _no_row(self, place: int) -> Word | None:
+        return self.writes[place].no_row if place >= 0 and self.writes[place].expires > self.elapsed else None
+
     def _revisions(self, key: Word, past: int, at: float) -> list[int]:
         """Those of a key's visible writes from the minute before a time, and since."""
         visible, since = past | self.settled, at - STANDBY_LAG
@@ -264,11 +272,17 @@ class _Model:
 
     def _fill(self, key: Word, value: Word, ticket: Word, options: Sequence[Word]) -> int:
         """Returns what the fill adds to its session's past. An absence cancels the fills that raced its miss."""
-        if absent := list(options) == ["ABSENT"]:
+        if list(options) == ["ABSENT"]:
             lost = any(write.key == key and write.made_at for write in self.writes[int(ticket) + 1 :])
-        else:
-            lost = self._has_lost(key, ticket, _option(options, "REV", -1))
-        return 0 if lost else self._store(key, None if absent else value, options, fill=True)
+            return 0 if lost else self._store(key, None, [], fill=True)
+        absent = "ABSENT" in options
+        if self._has_lost(key, ticket, _option(options, "REV", -1)):
+            clash = absent or self._no_row(self._newest(key, _EVERY_WRITE)) is not None
+            return self._fill(key, b"", ticket, ["ABSENT"]) if clash else 0
+        past = self._store(key, None if absent else value, options[absent:], fill=True)
+        if absent:
+            self.writes[-1] = self.writes[-1]._replace(no_row=value)
+        return past
 
     def _has_lost(self, key: Word, ticket: Word, revision: int) -> bool:
         earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)
