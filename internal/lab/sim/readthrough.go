@@ -30,7 +30,7 @@ func (w *world) readThroughSoon(key int, s session) {
 func (w *world) readThrough(m *machine, key int, s session) {
 	op := &node.Op{Kind: node.Get, Keys: [][]byte{slices.Clone(w.keys[key].name)}, ReadsThrough: true}
 	if w.percent(50) {
-		op.Load = new(wire.LoadOptions)
+		op.Load = &wire.LoadOptions{Absences: true}
 	}
 	var err error
 	if op.Token, err = token.Parse([]byte(s.token)); err != nil {
@@ -40,9 +40,9 @@ func (w *world) readThrough(m *machine, key int, s session) {
 		if op.Err != nil {
 			return
 		}
-		if !op.Results[0].Found {
+		if found, hint := op.Results[0].Found, op.Results[0].Hint(); !found || hint { // a cached absence is both
 			w.after(0, func() {
-				w.checkMiss(&call{m: m, keys: []int{key}, session: s, got: []int{oracle.Miss}}, op.Results[0].Hint())
+				w.checkMiss(&call{m: m, keys: []int{key}, session: s, got: []int{oracle.Miss}}, hint && !found)
 			})
 			return
 		}
