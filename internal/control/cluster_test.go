@@ -229,10 +229,13 @@ func (m *member) Status() node.Status {
 		return status
 	}
 	var holds stamp.Vector
+	var unaccepted uint8
 	for r := range status.Cut {
 		status.Cut[r] = stamp.Never
 		if m.starved&(1<<r) == 0 {
 			holds[r] = stamp.Never
+		} else if region := m.view.Regions[r]; region != nil && region.Retired && !region.LossAccepted {
+			unaccepted |= 1 << r
 		}
 	}
 	if side := m.net.side(m.cfg.Self.PeerAddr); m.table.Newer(m.tables[side]) {
@@ -245,7 +248,7 @@ func (m *member) Status() node.Status {
 		if _, claim, ok := g.Find(m.id); ok {
 			serving := time.Since(m.claims[[2]int{shard, int(claim.Grant)}]) >= copyTime && (!m.empty || claim.Grant > 1)
 			status.Ready = status.Ready && serving
-			status.Replicas = append(status.Replicas, node.ReplicaStatus{Shard: keyspace.Shard(shard), Grant: claim.Grant, Serving: serving, Holds: holds, Unheard: m.unheard})
+			status.Replicas = append(status.Replicas, node.ReplicaStatus{Shard: keyspace.Shard(shard), Grant: claim.Grant, Serving: serving, Holds: holds, Unheard: m.unheard, UnacceptedLosses: unaccepted})
 		}
 	}
 	return status

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,6 +83,27 @@ func TestALossIsAcceptedAfterTheRetirement(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARetirementSaysWhetherAShardWaits(t *testing.T) {
+	for want, lacks := range map[string]bool{"no shard waits": false, "lack the last writes, and wait": true} {
+		t.Run(want, func(t *testing.T) {
+			simulate(t, func(c *cluster) {
+				list := c.launch(3, "a", "b")
+				if gone := list[3].state().Index; lacks {
+					for _, m := range list[:3] {
+						m.mu.Lock()
+						m.starved = 1 << gone
+						m.mu.Unlock()
+					}
+				}
+				var said strings.Builder
+				a := &admin.Admin{Do: list[0].do, Out: &said}
+				c.must(a.RetireGone(c.Context(), goneRegions("b")))
+				c.expect(said.String(), strings.Contains(said.String(), want), true)
+			})
+		})
+	}
 }
 
 // An empty node hears the other side first, and its own a little or much later.

@@ -55,8 +55,10 @@ type Vitals struct {
 	// Keys counts those of each shard that the node has a replica of.
 	Keys map[keyspace.Shard]int `json:"keys,omitempty"`
 	// Holds has the replica.Status.Holds of each of those shards.
-	Holds  map[keyspace.Shard]stamp.Vector `json:"holds,omitempty"`
-	Scopes node.ScopesStatus               `json:"scopes,omitzero"`
+	Holds map[keyspace.Shard]stamp.Vector `json:"holds,omitempty"`
+	// Unaccepted lists those that wait for the operator to accept the loss of a retired region's last writes.
+	Unaccepted []keyspace.Shard  `json:"unaccepted,omitempty"`
+	Scopes     node.ScopesStatus `json:"scopes,omitzero"`
 }
 
 func (r *Report) address() address { return addressOf(r.Region, r.Node) }
@@ -85,6 +87,9 @@ func (a *Agent) report(vitals bool) Report {
 		v.Keys, v.Holds = map[keyspace.Shard]int{}, map[keyspace.Shard]stamp.Vector{}
 		for _, held := range status.Replicas {
 			v.Keys[held.Shard], v.Holds[held.Shard] = held.Keys, held.Holds
+			if held.UnacceptedLosses != 0 {
+				v.Unaccepted = append(v.Unaccepted, held.Shard)
+			}
 		}
 		a.warnIfAwaitsOperator(status.Replicas)
 		v.Now, v.Cut, v.Writes, v.Scopes = status.Now, status.Cut, status.Counters.Writes, status.Scopes

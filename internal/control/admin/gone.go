@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Gone is the operator's word that some regions will not be back, and that what only they hold may be lost.
@@ -40,11 +43,53 @@ func (a *Admin) RetireGone(ctx context.Context, gone Gone) error {
 		return fmt.Errorf("nothing was changed, since region %q does not answer; wait until it does, or if it is gone for good too, name it in the same command", others[i].Name)
 	}
 	c := control.Command{Do: control.DoRetire, Regions: gone.Regions, AbandonScopes: gone.AbandonScopes, AcceptLoss: gone.AcceptLoss}
-	if err := a.retire(ctx, c); err != nil {
+	if err := a.retire(ctx, c); err != nil || gone.AcceptLoss {
 		return err
 	}
-	if !gone.AcceptLoss {
-		a.say(`%s: a shard that lacks the last writes now waits, and "waypoint status" lists it; to empty such shards, run this again with --accept-loss`, strings.Join(gone.Regions, ", "))
+	return a.reportWaitingShards(ctx, gone.Regions)
+}
+
+// verdictPatience is how long shards get to find out whether they have a retired region's last writes.
+const verdictPatience = 5 * time.Second
+
+// reportWaitingShards says whether any shard lacks the last writes of the retired regions.
+func (a *Admin) reportWaitingShards(ctx context.Context, retired []string) error {
+	began, names := time.Now(), strings.Join(retired, ", ")
+	return poll(ctx, func() (bool, error) {
+		others, err := a.surveyOthers(ctx, retired...)
+		if err != nil {
+			return false, err
+		}
+		var waiting []keyspace.Shard
+		whole, hopeless := true, time.Since(began) > verdictPatience
+		for _, r := range others {
+			for _, report := range r.present {
+				waiting = append(waiting, report.Vitals.Unaccepted...)
+			}
+			// Every replica must take part, so there is no verdict while one is out.
+			whole, hopeless = whole && r.holdsRetired(), hopeless || r.short() > 0
+		}
+		slices.Sort(waiting)
+		switch {
+		case len(waiting) > 0:
+			a.say("%s: shards %v lack the last writes, and wait; to drop their older values, run this again with --accept-loss", names, slices.Compact(waiting))
+		case whole:
+			a.say("%s: no shard waits", names)
+		case hopeless:
+			a.say(`%s: not every shard has checked for the last writes yet; one that lacks them waits for --accept-loss, and "waypoint status" lists it`, names)
+		default:
+			return false, nil
+		}
+		return true, nil
+	})
+}
+
+// holdsRetired reports whether every group has all that is left of the retired regions' writes.
+func (r region) holdsRetired() bool {
+	for origin, from := range r.cluster.Regions {
+		if from != nil && from.Retired && !r.holds(stamp.Region(origin), stamp.Never, 1) {
+			return false
+		}
 	}
-	return nil
+	return true
 }
