@@ -6,10 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // synced returns a new session that has resolved a stream's mark at m.
@@ -209,4 +211,20 @@ func TestSyncsSharePollsInARegionOfAHundredNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// The poll's answer outruns the stream, so the pin has to wait after a trip that is longer than any wait.
+func TestAPinWaitsForWhatItsFarMarkFound(t *testing.T) {
+	distant := func(p *plan) { p.wan[0][1], p.wan[1][0] = 100*ms, 100*ms }
+	direct(t, Chaos, []int{3, 3}, distant, func(w *world) {
+		near, far := w.regions[0][0], w.regions[1][0]
+		w.load(far, 8, ms)
+		w.runFor(2 * second)
+		for range 20 {
+			mark, _ := far.node.Mark()
+			if err := w.await(near, &gateway.Op{Kind: gateway.Pin, Marks: token.Marks{mark}}).Err; err != nil {
+				w.failf("the pin gave %v", err)
+			}
+		}
+	})
 }

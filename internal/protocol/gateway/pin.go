@@ -28,6 +28,7 @@ func (c *pin) write(g *Gateway) {
 	g.unbind(op)
 	op.Kind, op.Keys = Del, append(op.Keys[:0], fmt.Appendf(nil, "%spin%d", keyspace.ReservedPrefix, g.env.Self))
 	op.ID, op.deadline = g.chosenIDs.next(g.env.Now), g.env.Mono+g.writeWait(op)
+	op.since = g.env.Mono - op.Waited // the trip for its marks is no part of the wait for what they found
 	g.bind(op).(*set).sentNow = op.Token.Now
 	op.beginAgain(nil)
 	g.begin(op)
