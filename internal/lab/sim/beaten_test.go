@@ -37,13 +37,13 @@ func TestAReplicaThatIsBehindShowsNoWriteThatItsOwnPastBeats(t *testing.T) {
 // The cut passes the group that is down, so the shard stays behind the horizon.
 func TestADeletedKeyIsReadWhileAnotherRegionsGroupIsDown(t *testing.T) {
 	direct(t, Chaos, []int{3, 6}, twoShards, func(w *world) {
-		entry, down := w.machines[0], w.regions[1][:3]
+		entry, down := w.machines[0], w.regions[1][3:]
 		w.runFor(second)
 		stopAll(down)
 		defer startAll(down)
 		w.runFor(5 * second)
-		w.made(w.issue(gateway.Op{Kind: gateway.Del}, 0, entry, newSession(), nil))
+		w.made(w.issue(gateway.Op{Kind: gateway.Del}, 1, entry, newSession(), nil))
 		w.runFor(second)
-		w.shows(w.get(entry, 0, newSession()), oracle.Miss)
+		w.shows(w.get(entry, 1, newSession()), oracle.Miss)
 	})
 }

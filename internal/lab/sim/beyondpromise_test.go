@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
@@ -164,4 +165,28 @@ func TestTrustInAFastClockOnlyEndsTTLsEarly(t *testing.T) {
 			w.endWait(west[0])
 		})
 	})
+}
+
+// Machines that are put back with their memory are as after a kill, and an operator's word is taken for the same.
+func TestOldDisksThatPassForCurrentShowAReplacedValueOnlyUntilAWitnessAnswers(t *testing.T) {
+	for name, byOperator := range map[string]bool{"put back with their memory": false, "at the operator's word": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{3}, syncingAlways, func(w *world) {
+				pair, third := w.machines[:2], w.machines[2:]
+				wrote := w.replaceAndRestore(pair)
+				mend := w.cutBetween(pair, third)
+				for _, m := range pair {
+					m.disk.remounted = byOperator
+				}
+				if startAll(pair); byOperator {
+					w.endWait(pair[0])
+				}
+				w.runFor(6 * second)
+				w.shows(w.get(pair[0], fare, newSession()), wrote.write.number-1)
+				w.expect(gateway.ErrTryAgain, w.get(pair[0], fare, wrote.session))
+				mend()
+				w.expectEverywhere(wrote)
+			})
+		})
+	}
 }

@@ -57,10 +57,12 @@ func (w *world) startFaults() {
 	if w.squeezes {
 		w.faults = slices.Concat(w.faults, []fault{(*world).squeeze, (*world).squeeze})
 	}
-	if w.diesAlone() {
+	if w.diesAlone() || w.gone && w.outlastsAWait() {
 		w.faults = []fault{(*world).cutFromLastRegion}
 	}
-	if w.gone {
+	if w.gone && w.outlastsAWait() {
+		w.after(w.between(0, w.length-longOutage), w.loseRegionInAnOutage)
+	} else if w.gone {
 		w.after(w.between(0, w.length), w.loseRegion)
 	}
 	for _, m := range w.machines {

@@ -48,6 +48,27 @@ func (w *world) loseRegion() {
 	w.undoAfter(span, w.retire)
 }
 
+// loseRegionInAnOutage has the last region die while a group of the first is down. That
+// group is back for a while before the run heals, so that clients meet its wait.
+func (w *world) loseRegionInAnOutage() {
+	down := w.regions[0][topology.Replicas:]
+	w.strike("long outage of a group", down)
+	for _, m := range down {
+		m.keptDown = true
+		m.stop(20 * ms)
+	}
+	w.undoAfter(longOutage-2*second, func() {
+		w.strike("region lost")
+		w.lostRegion = 1 << (len(w.regions) - 1)
+		w.stopLastRegion()
+		w.undoAfter(w.faultSpan(), w.retire)
+		for _, m := range down {
+			m.keptDown = false
+			w.restartAfter(m, w.faultSpan())
+		}
+	})
+}
+
 // loseUnevenly has one survivor hear the last region for longer than the other, and then lose
 // touch with that one too, in whole or in part.
 func (w *world) loseUnevenly() {
@@ -79,9 +100,24 @@ func (w *world) tendRetirement() {
 		return
 	}
 	w.count("losses accepted after a retirement")
+	for _, m := range w.machines {
+		w.acceptShardsOf(m)
+	}
 	for r, region := range w.control.current.Regions {
 		if region != nil && region.Retired && !region.LossAccepted {
 			w.edit(r, func(region *topology.Region) { region.LossAccepted = true })
+		}
+	}
+}
+
+// acceptShardsOf notes those that wait, or that may yet turn out to lack the retired region's last writes.
+func (w *world) acceptShardsOf(m *machine) {
+	if m.node == nil {
+		return
+	}
+	for _, s := range m.node.Status().Replicas {
+		if s.Holds[len(w.nodes)-1] != stamp.Never {
+			w.accepted |= 1 << (int(s.Shard) % w.shards)
 		}
 	}
 }
@@ -120,7 +156,7 @@ func (w *world) awaitSeal() bool {
 	w.expectSealed(survivors, func(m *machine) bool { return m.awaitsSeal() && !m.awaitsRoom() })
 	w.sealAwaitsRoom = slices.ContainsFunc(survivors, (*machine).awaitsSeal)
 	w.runFor(second) // clients' retries may yet choose a node of the retired region
-	if w.diesAlone() {
+	if w.diesAlone() || w.gone && w.doomed|w.accepted == 0 {
 		w.expectNothingGivenUp(survivors)
 	}
 	w.sealedAt = max(len(w.writes), 1)

@@ -61,3 +61,30 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		}
 	}
 }
+
+// Only a few seeds in a thousand plan such a run, so the others are skipped.
+func TestSchedulesReachTheOperatorsWaits(t *testing.T) {
+	for what, scenario := range map[string]Scenario{
+		"nodes that waited for witnesses throughout a cut": Disaster,
+		"losses accepted after a retirement":               Chaos,
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			var played, reached uint64
+			for seed := uint64(1); reached < *storySeeds; seed++ {
+				if w := newWorld(seed, Options{}); !w.outlastsAWait() || w.scenario != scenario || len(w.nodes) == 1 {
+					continue
+				}
+				result := Run(seed, Options{})
+				if result.Err != nil {
+					t.Errorf("%v\nreplay: %s", result.Err, result.Replay())
+				}
+				played, reached = played+1, reached+uint64(min(result.Counts[what], 1))
+				if played > 20**storySeeds {
+					t.Fatalf("only %d of %d schedules had any", reached, played)
+				}
+			}
+			t.Logf("%d of %d schedules had some", reached, played)
+		})
+	}
+}
