@@ -33,6 +33,9 @@ These were judged by reasoning; only the chosen design was built.
 - `TestAWriterThatIsBusyPausedOrKilledNeverBlocksOrMisleadsAReader` runs the writer as a second process, stops it 1,000 times, and kills it. One run checked 3.1 million answers. During the pauses, 99.8% of reads were still answered.
 - `TestAReaderAgreesWithItsStore` compares the two over every kind of entry, with evictions, archiving and compaction.
 - `TestSchedulesThatReadSharedStores` has the simulator's local reads use old standings and a reader.
+- The first two and their neighbours caught each of eight deliberate flaws: a reader that ignores either counter of the table, the ring's, the horizon, unlisted entries, the generation, a fill's losers, or an entry's leaving.
+
+**A wrong guess.** Rings at first grew as they needed. Four of 4,000 seeds then passed a memory limit of 512 KiB by a fifth, so each ring now has a budget. All 4,000 then passed.
 
 `BenchmarkSharing` has a million keys of 300 B, and no prefetching. These are three runs on a busy virtual machine, in ns:
 
@@ -41,10 +44,12 @@ These were judged by reasoning; only the chosen design was built.
 | make, add and settle an entry | 1,037; 1,141; 1,116 | 1,542; 1,637; 1,757 |
 | find and copy a cold value | 1,145; 1,077; 1,125 | 1,795; 2,088; 1,873 |
 
+Neither side has been tuned. A profile shows mostly waits for memory.
+
 ## What is left
 
 - An unsettled value is in memory twice: in the ring, and in the entry that the logs and the writer's chains share. One copy needs logs that hold positions in the ring.
-- A ring has at most 8 MiB. Entries that wait out a partition can fill it, and readers are then unsure of that shard. They should be left out, as spilled ones are.
+- A ring has at most its budget, or 8 MiB. Entries that wait out a partition can fill it, and readers are then unsure of that shard. They should be left out, as spilled ones are.
 - An unsettled value over 64 KiB makes readers unsure of its key.
 - Reads from another process do not count towards eviction's ranks.
 - A shared store takes two of its arena's 65,535 owners.

@@ -78,7 +78,7 @@ func followScript(s *Store, reclaimer *Reclaimer, n uint64) {
 func runWriter(t *testing.T) {
 	arena := testutil.Must(slab.NewShared())
 	s, reclaimer, done := New(arena), NewReclaimer(scratch.InMemory(), false), (*progress)(arena.Root(progressRoot))
-	s.Share(scriptShard)
+	s.Share(scriptShard, maxRingBytes)
 	file := testutil.Must(arena.ReadOnly())
 	testutil.NoError(t, errors.Join(unix.Sendmsg(3, []byte{0}, unix.UnixRights(int(file.Fd())), nil, 0), file.Close()))
 	go func() {
@@ -182,7 +182,7 @@ func BenchmarkSharing(b *testing.B) {
 		if name == "shared" {
 			arena = testutil.Must(slab.NewShared())
 			s = New(arena)
-			s.Share(0)
+			s.Share(0, maxRingBytes)
 		}
 		at, rd := longAgo, NewReader(arena.Mapping())
 		write := func() {

@@ -35,7 +35,7 @@ func allAbout(v versions, key []byte, view *View) (about string, until stamp.Vec
 func sharedOnHeap() (*Store, *Reader) {
 	arena := slab.NewOnHeap()
 	s := New(arena)
-	s.Share(7)
+	s.Share(7, maxRingBytes)
 	return s, NewReader(arena.Mapping())
 }
 

@@ -47,20 +47,21 @@ type sharing struct {
 	// leftOut counts each origin's entries that the ring had no room for. None shows before leftOutFrom.
 	leftOut     [stamp.MaxRegions]int
 	leftOutFrom stamp.Vector
-	// bytes is the room that all the store's entries would take in the ring.
-	bytes int
+	// bytes is the room that all the store's entries would take in the ring, which may grow to most.
+	bytes, most int
 }
 
 // Share empties the store, and lets Readers of its arena find it under a shard's number. Any store
-// that had that number must have been cleared, and not be used again.
+// that had that number must have been cleared, and not be used again. Its ring takes up to ringBytes of the arena.
 //
 // Nothing in a node calls it yet. It costs the writer time, and pays only once other processes
 // answer reads; see journal/a-store-in-shared-memory.md.
-func (s *Store) Share(shard keyspace.Shard) {
+func (s *Store) Share(shard keyspace.Shard, ringBytes int64) {
 	s.Clear()
 	arena := s.settled.Arena()
 	root := (*root)(arena.Root(uint16(shard)))
-	s.shared = &sharing{root: root, entries: ring{root: &root.ring, arena: arena}}
+	most := 1 << (bits.Len64(uint64(min(max(ringBytes, minRingBytes), maxRingBytes))) - 1)
+	s.shared = &sharing{root: root, most: most, entries: ring{root: &root.ring, arena: arena}}
 	s.settled.Share(&root.table)
 	s.Clear()
 	seqlock.Store(&root.layout, layout)
@@ -73,7 +74,7 @@ func (s *Store) Publish() (generation uint64) {
 		return 0
 	}
 	s.publishTimes()
-	if fits := ringBytesFor(sh.bytes); fits*ringSlack <= sh.entries.size() || fits < maxRingBytes && sh.leftOut != [stamp.MaxRegions]int{} {
+	if fits := sh.fittingSize(); fits*ringSlack <= sh.entries.size() || fits < sh.most && sh.leftOut != [stamp.MaxRegions]int{} {
 		s.relist()
 	}
 	if unlisted := s.unlisted(); unlisted != sh.unlisted {
@@ -123,7 +124,7 @@ func (s *Store) disown() {
 func (s *Store) clearShared() {
 	if sh := s.shared; sh != nil {
 		sh.entries.rebuild(0, func() {})
-		*sh = sharing{root: sh.root, entries: sh.entries}
+		*sh = sharing{root: sh.root, most: sh.most, entries: sh.entries}
 		clear(sh.changed[:])
 		s.changes.buckets = &sh.changed
 		s.publishArchive()
@@ -159,7 +160,7 @@ func (s *Store) list(e *Entry) {
 	sh.bytes += itemBytesOf(e)
 	switch {
 	case sh.entries.add(e):
-	case sh.entries.size() < maxRingBytes || 2*sh.bytes <= maxRingBytes:
+	case sh.entries.size() < sh.most || 2*sh.bytes <= sh.most:
 		s.relist()
 	default:
 		sh.leaveOut(e)
@@ -177,7 +178,7 @@ func (sh *sharing) leaveOut(e *Entry) {
 func (s *Store) relist() {
 	sh := s.shared
 	clear(sh.leftOut[:])
-	sh.entries.rebuild(ringBytesFor(sh.bytes), func() {
+	sh.entries.rebuild(sh.fittingSize(), func() {
 		for e := range s.Unsettled() {
 			if !sh.entries.add(e) {
 				sh.leaveOut(e)
@@ -186,8 +187,8 @@ func (s *Store) relist() {
 	})
 }
 
-func ringBytesFor(items int) int {
-	return min(max(2<<bits.Len(uint(items)), minRingBytes), maxRingBytes)
+func (sh *sharing) fittingSize() int {
+	return min(max(2<<bits.Len(uint(sh.bytes)), minRingBytes), sh.most)
 }
 
 func (sh *sharing) unlist(e *Entry) {
