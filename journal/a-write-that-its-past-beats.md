@@ -19,7 +19,7 @@ A message's write does not. One that gets `STALE` is still logged if it is a del
 
 **A wrong guess:** that only unsettled entries needed the check. That cured the seed, and the story still failed in 20 of 20 timings: the delete settles at the lagging replica too.
 
-While another region's group is down, the floor passes it, and no replica of the shard can catch up. Every newly deleted or filled key would be refused throughout. So a replica does not wait for a region that has been silent for 2 s, if no neighbour has reported more of it. A message's write reads its key first, so some replica had what beat it. That argument does not cover a neighbour whose last report never arrived, or a fill whose session has that past from elsewhere. No schedule has shown either.
+**Another:** that the floor passes another region's group that is down, so that every newly deleted key would be refused for as long. We exempted such shards, though that could show a beaten write. Its story passed without the exemption: the floor waits for such a group until nodes run out of room. So the exemption is gone, and only then are those keys refused.
 
 ## Tests
 

@@ -79,13 +79,8 @@ func (rd *Reading) awaits(past *stamp.Vector) bool {
 	if rd.holds(past) {
 		return false
 	}
-	// A message's write read its key first, so some replica has what beat it.
-	held := *past
-	for r := range topology.RegionsIn(rd.owner.Foremost()) {
-		held[r] = min(held[r], rd.st.Watermark[r])
-	}
-	rd.Need.Merge(&held)
-	return !rd.holds(&held)
+	rd.Need.Merge(past)
+	return true
 }
 
 // onlyGuessCovers reports whether a far snapshot would take on a time of its own region that no floor here

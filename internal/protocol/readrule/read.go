@@ -79,8 +79,6 @@ func (*onlooker) StandIn(*mvcc.Entry) *mvcc.Entry { return nil }
 // CameByCopy cannot tell such an entry from one that was logged after the standing was taken.
 func (*onlooker) CameByCopy(*mvcc.Entry) bool { return false }
 
-func (*onlooker) Foremost() uint8 { return 0 }
-
 func (o *onlooker) MayBeRefused(t stamp.Time) bool {
 	o.early = o.early || t <= o.st.Undoubted.From || t > o.st.Undoubted.To
 	return false

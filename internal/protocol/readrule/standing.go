@@ -75,8 +75,6 @@ type Owner interface {
 	CameByCopy(e *mvcc.Entry) bool
 	// MayBeRefused reports whether some group of this region may refuse a local time.
 	MayBeRefused(t stamp.Time) bool
-	// Foremost has a bit for each region whose writes have long stopped coming, and of which no neighbour has more.
-	Foremost() uint8
 }
 
 // Needs returns what the watermark must cover before a token's cut can be read at.

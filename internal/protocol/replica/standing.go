@@ -95,12 +95,3 @@ func (s *reads) keepOldStanding() {
 		s.Standing(s.old)
 	}
 }
-
-func (o *owner) Foremost() (regions uint8) {
-	for r := range topology.RegionsIn(o.neighbours.Starved()) {
-		if o.neighbours.knownReach(r) <= o.watermark[r] {
-			regions |= 1 << r
-		}
-	}
-	return regions
-}
