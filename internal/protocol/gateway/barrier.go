@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -145,7 +145,7 @@ func (g *Gateway) unpolled(op *Op) error {
 func (c *barrier) inEra(g *Gateway) bool {
 	switch {
 	case slices.ContainsFunc(c.Marks, func(m token.Mark) bool { return m.Cluster != 0 && m.Era < c.era }):
-		g.finish(c.Op, lostBecause("its mark is from before the data loss or restart from disks of %s", replica.Date(c.era)))
+		g.finish(c.Op, lostBecause("its mark is from before the data loss or restart from disks of %s", recovery.Date(c.era)))
 	case slices.ContainsFunc(c.Marks, func(m token.Mark) bool { return m.Era > c.era }):
 		g.refuse(c.Op, errOtherHistory)
 	default:
