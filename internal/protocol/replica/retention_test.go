@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -41,5 +42,32 @@ func TestThinningCopiesAnEntryOnce(t *testing.T) {
 	}
 	if len(l.entries) != 1 || len(seen) != 2 {
 		t.Errorf("%d entries are left, and the last was copied %d times", len(l.entries), len(seen)-1)
+	}
+}
+
+// logWrites gives a replica so many of a peer's writes, a millisecond apart, that end at start.
+func logWrites(s *Replica, count int) *log {
+	l := &s.local().logs[1]
+	for i := range count {
+		at := start - stamp.Time(count-i)*ms
+		l.put(&mvcc.Entry{Seq: uint64(i + 1), From: at, Safe: at})
+	}
+	l.firm, s.watermark[s.home], s.exposure.synced = l.last, start, wire.Positions{1: l.last}
+	s.env.LogBytes, s.env.ThinBytes = l.bytes, l.bytes
+	return l
+}
+
+func TestLogsThatAReplayCappedAreKeptForAPeerThatStartsLater(t *testing.T) {
+	s, _ := activeReplica()
+	l := logWrites(s, 1000)
+	s.env.LogBytes /= 2
+	s.CapLogs()
+	s.activate(start)
+	if s.retention.trimLogs(); len(l.entries) != 500 {
+		t.Fatalf("%d of 500 entries are left", len(l.entries))
+	}
+	s.retention.cappedThrough = start + 1
+	if s.retention.trimLogs(); len(l.entries) == 500 {
+		t.Error("they are still kept once the cap has taken an entry that the peer must lack")
 	}
 }

@@ -91,6 +91,7 @@ func (s *Replica) activate(closed stamp.Time) {
 	}
 	s.group.start(closed)
 	s.exposure.start()
+	s.retention.start()
 	s.audit.dating, s.takeover = dating{}, brokenTakeover{}
 	s.phase, s.id.Complete, s.id.Survivor = wire.Active, true, false
 	s.copying.stop()
