@@ -71,3 +71,32 @@ func TestLogsThatAReplayCappedAreKeptForAPeerThatStartsLater(t *testing.T) {
 		t.Error("they are still kept once the cap has taken an entry that the peer must lack")
 	}
 }
+
+func TestABacklogIsDroppedInSteps(t *testing.T) {
+	const count = 60_000
+	s, _ := activeReplica()
+	l := logWrites(s, count)
+	for j := range s.neighbours.peers {
+		s.neighbours.peers[j].progress.Watermark = s.watermark
+	}
+	if s.retention.trimLogs(); len(l.entries) != count-dropAtOnce {
+		t.Errorf("one step dropped %d entries", count-len(l.entries))
+	}
+	for range count / dropAtOnce {
+		s.retention.trimLogs()
+	}
+	if len(l.entries) > int(logSlack/ms) {
+		t.Errorf("%d entries are left", len(l.entries))
+	}
+}
+
+func TestAFloodIsDroppedFasterThanItCame(t *testing.T) {
+	var l log
+	for at := range stamp.Second / 10 {
+		l.put(&mvcc.Entry{Seq: uint64(at + 1), Safe: 10 * at})
+	}
+	l.firm = l.last
+	if l.dropThrough(stamp.Never, dropSpan); len(l.entries) == 0 || l.entries[0].Safe < 4*step {
+		t.Errorf("one step left %d of %d entries", len(l.entries), l.last)
+	}
+}
