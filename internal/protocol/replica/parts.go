@@ -103,7 +103,7 @@ type groupUses struct {
 	streams    *streams
 	reads      interface{ retryReads() }
 	copying    interface {
-		beginCopy(source topology.NodeID, scope int)
+		copyChanges(peer topology.NodeID)
 	}
 	audit   interface{ noteFork(r stamp.Region) }
 	inquiry interface {

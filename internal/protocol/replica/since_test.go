@@ -58,19 +58,38 @@ func TestACopyIsAskedForTheOldValuesThatTheReplicaMayLack(t *testing.T) {
 		happen func(*Replica)
 		wanted bool
 	}{
-		"nothing":                    {func(*Replica) {}, false},
-		"a copy that was broken off": {func(s *Replica) { s.watermark[1] = 0 }, true},
+		"nothing":                          {func(*Replica) {}, false},
+		"a copy that was broken off":       {func(s *Replica) { s.watermark[1] = 0 }, true},
+		"a first copy that was broken off": {func(s *Replica) { s.watermark[0] = 0 }, true},
 		"an atomic write's mark": {func(s *Replica) {
 			s.store.Put([]byte("fare"), mvcc.Mark{Version: stamp.Version{Time: written}}.Record())
 		}, true},
 	} {
 		s, _ := activeReplica()
 		s.env.Map.Regions[1] = &topology.Region{}
-		s.purged, s.watermark[1] = start, start
+		s.purged, s.watermark = start, stamp.Vector{start, start}
 		c.happen(s)
 		s.copying.copyFor(topology.MakeID(1, 1), &wire.Append{Origin: 1, Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 9, Last: 9}}})
 		if wanted := s.copying.request.Since <= written; s.copying.source == 0 || wanted != c.wanted {
 			t.Errorf("after %s, node %d was asked for an old value: %v", name, s.copying.source, wanted)
 		}
+	}
+}
+
+func TestAReturningReplicaAsksForChangesUnlessItMustDropItsData(t *testing.T) {
+	peer := topology.MakeID(0, 2)
+	s, _ := activeReplica()
+	s.deactivate()
+	s.purged, s.stable, s.watermark[0] = start, start, start
+	gone := &wire.Append{Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 9, Last: 9}}}
+	if s.copying.copyFor(peer, gone); s.copying.request.Since != start-s.env.Tuning.Grace {
+		t.Fatalf("it asks for the changes since %d", s.copying.request.Since)
+	}
+	last := &wire.State{Step: s.copying.request.Step, Life: 1, Purged: start + 1, Marks: wire.Marks{{Epoch: firstEpoch, Watermark: start + 1}}}
+	if s.Receive(peer, last); s.watermark[0] != 0 {
+		t.Errorf("it has dropped its data, and vouches for %d on the changes alone", s.watermark[0])
+	}
+	if s.copying.copyFor(peer, gone); s.copying.source != peer || s.copying.request.Since != 0 {
+		t.Errorf("it then asks node %d for the changes since %d", s.copying.source, s.copying.request.Since)
 	}
 }

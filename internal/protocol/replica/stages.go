@@ -19,6 +19,7 @@ func (s *Replica) forget() {
 	s.spilled.Clear()
 	s.spilled = spill.New(s.env.Scratch, &s.env.buffers)
 	s.salvaging.forget()
+	s.copying.forget()
 	s.journal.forget()
 	s.upkeep.forget()
 	s.origins, s.watermark, s.gap = [stamp.MaxRegions]origin{}, s.emptyWatermark(), wire.Gap{}
