@@ -4,6 +4,7 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // State copies go at Tuning.CopyRate between idle nodes. As their source gets busy they
 // slow down, to a share of what it ordinarily sends, so that a restart causes no storm.
+// From there they speed up again, for as long as its calls take little longer than before.
 
 // pacing measures the node's load, and sets the rate of copies by it.
 type pacing struct {
@@ -15,6 +16,9 @@ type pacing struct {
 	// ordinary is the traffic before copying began. A copier's forwarded reads add
 	// to it afterwards, and should not earn it more.
 	ordinary int64
+	// usualDelay is that of calls before copying began, and earned the rate that has left it about so.
+	usualDelay float64
+	earned     int64
 }
 
 // meter is the recent rate of a counter, a second.
@@ -42,7 +46,23 @@ func (n *Node) paceCopies() {
 	} else if env.Mono-p.stepAt > trafficSpan {
 		p.began, p.ordinary = env.Mono, p.traffic.rate
 	}
-	env.Repair.Copies.Rate = p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
+	least := p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
+	env.Repair.Copies.Rate = p.earn(least, env.Tuning.CopyRate, n.gateway.Delay(), env.Mono, elapsed)
+}
+
+// earn returns a rate between least and full, given the present delay of calls.
+func (p *pacing) earn(least, full int64, delay, now, elapsed stamp.Time) int64 {
+	switch {
+	case p.began == now: // nothing is being copied
+		p.usualDelay += (float64(delay) - p.usualDelay) * float64(min(elapsed, trafficSpan)) / float64(trafficSpan)
+		p.earned = 0
+	case float64(delay) > delayFactor*p.usualDelay+float64(delaySlack):
+		p.earned -= p.earned * int64(min(elapsed, yieldSpan)) / int64(yieldSpan)
+	case now-p.stepAt < yieldSpan:
+		p.earned = max(p.earned, full/slowestDivisor)
+		p.earned = min(p.earned+p.earned*int64(min(elapsed, earnSpan))/int64(earnSpan), full)
+	}
+	return max(least, p.earned)
 }
 
 // rate returns the bytes a second that the node can spare for copies. One that is

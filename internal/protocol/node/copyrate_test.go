@@ -33,6 +33,7 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 			n.gateway.CountReads(c.ops / beats)
 			env.Counters.BytesSent += c.traffic / beats
 			if n.paceCopies(); at >= 0 {
+				n.gateway.SetFlushGap(ms) // calls are delayed, so the copy earns no more
 				sent := uint64(env.Repair.Copies.Rate) / beats
 				env.Counters.BytesSent += sent
 				env.Counters.SourcedBytes += sent
@@ -43,6 +44,43 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 		}
 		if got := lastSecond / mib; got < c.least || got > c.most {
 			t.Errorf("%s: %d MiB a second, want %d to %d", c.name, got, c.least, c.most)
+		}
+	}
+}
+
+func TestCopiesSpeedUpUntilTheyDelayCalls(t *testing.T) {
+	const mib, beat = 1 << 20, 4 * ms
+	const least, full = 2 * mib, 128 * mib
+	var p pacing
+	var now stamp.Time
+	var rate int64
+	// Calls take a millisecond, and twice that while copies are faster than harmless.
+	run := func(span stamp.Time, copying bool, harmless int64) {
+		for end := now + span; now < end; now += beat {
+			delay := ms
+			if p.stepAt = now; !copying {
+				p.began = now
+			} else if rate > harmless {
+				delay *= 2
+			}
+			rate = p.earn(least, full, delay, now, beat)
+		}
+	}
+	for _, c := range []struct {
+		name        string
+		span        stamp.Time
+		copying     bool
+		harmless    int64
+		least, most int64
+	}{
+		{"before a copy", 10 * stamp.Second, false, full, least, least},
+		{"in its first second", stamp.Second, true, full, least, 2 * least},
+		{"with room to spare", 7 * stamp.Second, true, full, full, full},
+		{"with less room", 2 * stamp.Second, true, 30 * mib, 28 * mib, 31 * mib},
+		{"under a crowd", 2 * stamp.Second, true, 0, least, least},
+	} {
+		if run(c.span, c.copying, c.harmless); rate < c.least || rate > c.most {
+			t.Errorf("%s, the rate is %d, want %d to %d", c.name, rate, c.least, c.most)
 		}
 	}
 }

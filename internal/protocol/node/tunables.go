@@ -175,6 +175,11 @@ const (
 	// A group has a copy too few while a replica is copied, so large copies must not
 	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
 	hurryAfter = 120 * stamp.Second
+	// Copies earn a higher rate while calls take at most delayFactor times as long as before, and
+	// delaySlack more. It rises e-fold in each earnSpan, and otherwise falls so in each yieldSpan.
+	// See journal/repair-at-real-sizes.md.
+	delayFactor, delaySlack = 1.25, ms / 4
+	earnSpan, yieldSpan     = 1500 * ms, 500 * ms
 
 	// The node's share for repair follows the processors that it can count on. It sends
 	// no more than that, and divides as much again among those that may send to it.
