@@ -157,6 +157,15 @@ A model that had written none of them read the edits to tests between 6069996 an
 | `TestARefusedAtomicWriteHarmsNoOtherGroup` lets a new session miss for a while. | Nothing promises it the write at once. A wrong value still fails, on every node. |
 | `TestOnRealServers` repeats cases that were refused. | Only for `TIMEOUT`, `TRYAGAIN` or silence. A dropped token must give stale reads behind a cut. |
 
+It then read the replacements that came after 151176e3:
+
+| test | verdict |
+| --- | --- |
+| Conformance stories are told up to four times, if a fallback, a refusal or too many loads spoils them. | Weaker. A fault of those kinds passes unless it shows in every telling, and so does a wrong value in a telling that also fell back. Each repeat is logged. |
+| The crowd in `TestLoadsOnRealServers` tries again with a new key. | Weaker in the same way, for the count of loads. A wrong row fails at once. |
+| `TestNoOldPriceComesFromTheDatabase` waits for watermarks in place of 1 s. | It no longer times convergence, which the fault suite does. It is stricter about the standby's row. |
+| The tests of expiries of evicted values | Such an expiry is now a delete. They still require that it spares later and racing writes, in either order of arrival. |
+
 ### The test for each cause
 
 The rows are those of the survey of wrong answers at 6069996. Go's names lack their `Test`, and quoted ones are conformance stories or Node.js tests. A limit's test shows what holds.
@@ -233,7 +242,7 @@ Twenty-two flaws were put in, one at a time, and each failed a test. The other r
 
 ### Under stalls
 
-These ran under `scripts/stalled`, on two cores.
+These ran under `scripts/stalled`, on two cores, or three at a time on three. A count under 20 is where we stopped.
 
 | test | passed |
 | --- | --- |
@@ -241,8 +250,15 @@ These ran under `scripts/stalled`, on two cores.
 | `TestAPlainWriteBehindSlowReadsUndoesNoLaterOne`, bounded by a count of reads; `TestAPromptWriteOnABusyConnectionIsNotTakenForALateOne`, which is given its times | 20 of 20 each |
 | `TestSpansShowTheWaitForAToken`, `TestStutteringNodeIsNamed` | 20 of 20 each |
 | `TestDeadShardFailsOnlyItsOwnCommands`, unchanged | 20 of 20 |
+| `TestIORedisUndoesNoLaterWrite` | 20 of 20 |
+| Python's tests of failed attempts, of a missing trace, of a first server's stand-in, of a merge's timeout and of a refused pipeline | 20 of 20 |
+| Five new tests of exports and imports | 20 of 20 each |
+| The story `loadIsShared`, with every client | 20 of 20 |
+| `pageIsShared`, `pageOfRows`, `writeRacesLoad` and `slowLoader`, with every client | 10 of 10; two tellings were repeated |
+| `TestLoadsOnRealServers`, `TestNoOldPriceComesFromTheDatabase` | 13 of 13 each |
 | `TestOnRealServers` | 12 of 12 |
+| `TestRestartInTurn`, whose 5 s for a call no longer count the machine's stalls | 7 of 7 |
 
-Our first `TestIORedisUndoesNoLaterWrite` waited until the node knew that it was cut off, and hung in 1 of 11 runs. A node that stalls every second never knows that, since it blames itself for the silence. The story now goes on either way.
+Our first `TestIORedisUndoesNoLaterWrite` waited until the node knew that it was cut off, and hung in 1 of 11 runs. A node that stalls every second never knows that, since it blames itself for the silence. The story now goes on either way. It still gives ioredis real timeouts of 50 and 250 ms. The other conformance stories and the Node.js tests are not in these counts.
 
 We did not find the `TRYAGAIN` that once lasted 5 s in a Python test. We paused one node of three 239 times, 128 of them under stalls, and sent a plain read to another. One read was refused once, and none took over 0.4 s.
