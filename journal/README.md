@@ -113,6 +113,7 @@ Each entry records one decision, with the problem, the options with their number
 | [reads-during-a-repair](reads-during-a-repair.md) | local reads while a node repairs | current |
 | [repair-on-demand](repair-on-demand.md) | asking neighbours only when someone waits | current |
 | [pacing-copies](pacing-copies.md) | copies that follow the load | current, but its credits are replaced by [a-share-for-repair](a-share-for-repair.md) |
+| [repair-at-real-sizes](repair-at-real-sizes.md) | copies that earn their rate, and send only changes | open |
 | [a-share-for-repair](a-share-for-repair.md) | one queue and one share for backlogs and copies | open |
 | [healing-on-sixty-machines](healing-on-sixty-machines.md) | refusals and time after a cut, at scale | open |
 | [spreading-a-rebuild](spreading-a-rebuild.md) | a dead machine's replicas, which one machine took | open |

@@ -1,0 +1,39 @@
+# Repair at real sizes
+
+## The problem
+
+A trial with nodes of 1 to 12 GB ran well and recovered badly:
+
+- After a clean stop, a node that finished its replay 0.3 s after the others copied all its shards.
+- Under load a rebuild began at 4 MB/s beside idle cores, and took minutes.
+- A node that outlasted its peers' logs copied shards whole, though it had nearly all of them.
+- Both survivors of a group dropped 0.6 GB of logs in the same moment, and stood still for 130 ms.
+
+## The changes
+
+1. **Logs are kept for a peer that has yet to report.** Its watermark counted as zero, so any entry that the cap had taken during the replay made it a lost cause. It now counts as having come as far as this replica had at its start.
+2. **A copy earns its rate.** The [old rate](pacing-copies.md), which guesses from the count of calls, is now only the least. The rate doubles about each second while the source's calls take at most 1.25 times as long as before, plus 0.25 ms. Otherwise it falls three times as fast. It starts low because a crowd tends to arrive in a copy's first second. The limit is still 128 MiB a second from each source.
+3. **A returning replica asks only for what changed.** Copies between regions already left out the plain values under the purge line. This trusts the replica's disk no more than catching up from logs does. One that turns out too old drops its data, and asks again for everything.
+4. **A step of upkeep drops 256 entries from each log, or 192 ms of its writes if that is more.** A fixed count alone would fall behind a bulk load.
+
+## Figures
+
+Three nodes of eight shards shared two cores, each with 1.14 GB in values of 1.5 KB, and journals in memory. They took 9,000 checked operations and 3,000 overwrites a second. One run of each build, on a busy machine.
+
+| | before | after |
+| --- | --- | --- |
+| back after 25 s, until ready | no shard served after 60 s, with 0.24 GB copied | 12.7 s, of which 5.2 were the replay |
+| bytes copied for that, in all | not finished | 0.45 GB |
+| rebuild, until ready | no shard served after 60 s, with 0.26 GB copied | 12.4 s |
+| booking p99 of the median second: healthy, and in the rebuild | 16.5 and 24.4 ms | 27.3 and 35.8 ms; 16.8 ms afterwards |
+| longest read in the rebuild | 17 ms | 23 ms |
+
+The benchmark had no refusal and no wrong answer. After each repair of the new build, all 650,000 keys had their last acknowledged value.
+
+The rebuild shows the second change alone, and the bytes copied show the third. The first and fourth have tests, but were not measured on real nodes. The healthy p99 drifted by more than the rebuild added, so these runs do not show that it stays within 1.5 times.
+
+## What is left
+
+- A copy of changes still scans every key. It resends every fill, and all that was written in the minute before the absence. After any loss or retirement it resends everything.
+- A source judges only its own calls. The copier protects itself by its grant, as before.
+- No node of over 1.2 GB was tried.
