@@ -52,3 +52,5 @@ Some restores and deaths of regions now come with a second fault of several seco
 | It takes itself to have the retired region's last writes. | 2 |
 
 Those retirements still had other random faults. About 1 in 100 then gave a needless `LOST`, which we did not trace, so they now have only cuts from the dying region.
+
+With `-scopes` they are left out for the same reason. Seeds 5700078 and 5700990 at a96cadc5 give a needless `LOST` for a key of a scope that never had the retired region. That is **open**.

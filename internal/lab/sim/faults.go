@@ -57,10 +57,10 @@ func (w *world) startFaults() {
 	if w.squeezes {
 		w.faults = slices.Concat(w.faults, []fault{(*world).squeeze, (*world).squeeze})
 	}
-	if w.diesAlone() || w.gone && w.outlastsAWait() {
+	if w.diesAlone() || w.gone && w.outlastsAWait {
 		w.faults = []fault{(*world).cutFromLastRegion}
 	}
-	if w.gone && w.outlastsAWait() {
+	if w.gone && w.outlastsAWait {
 		w.after(w.between(0, w.length-longOutage), w.loseRegionInAnOutage)
 	} else if w.gone {
 		w.after(w.between(0, w.length), w.loseRegion)

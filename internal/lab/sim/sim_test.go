@@ -72,7 +72,7 @@ func TestSchedulesReachTheOperatorsWaits(t *testing.T) {
 			t.Parallel()
 			var played, reached uint64
 			for seed := uint64(1); reached < *storySeeds; seed++ {
-				if w := newWorld(seed, Options{}); !w.outlastsAWait() || w.scenario != scenario || len(w.nodes) == 1 {
+				if w := newWorld(seed, Options{}); !w.outlastsAWait || w.scenario != scenario || len(w.nodes) == 1 {
 					continue
 				}
 				result := Run(seed, Options{})
