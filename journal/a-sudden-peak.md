@@ -36,6 +36,20 @@ Builds ran in turn. Each cell has every run. No answer was wrong.
 - **A collapse needs no load to last.** With nearly every session turned away and 5,000 operations a second done, the machines still used 2.8 of their three cores. They sent 11,600 packets a second, against 3,600 at 930,000 operations. Nodes hedged half of what they forwarded, clients put 2 to 4 commands in a write instead of 42, and streams were repaired 8,000 times instead of 30. Our guess that admission alone would do was wrong.
 - **Leaving the relay is not the only feedback.** Staying halved the packets, and two runs of three collapsed all the same.
 
-## Why the window is not shipped
+## A budget for hedges
 
-A floor that is small enough would also hold up sessions for no good reason: behind far calls, large values or one wide `GetEach`, and while a region fails over. A read-through call must still fall back to its database when the cache is silent, and not be turned away. These come from reading, and each needs a test.
+A node earned one hedge for every ten parts that it forwarded, and one every 10 ms, and could save a hundred. These runs were on a third machine, with 1,466,000 offered. The budget was not tried without the window.
+
+| with the budget | done, in thousands a second | bookings aborted | packets a second |
+| --- | --- | --- | --- |
+| 128, 125 ms | 680; 871; 586 | 0; 0; 944 | 2,981; 3,045; 5,764 |
+| the same, staying on the relay | 640; 753; 871 | 0; 0; 0 | 3,992; 2,673; 2,671 |
+| 64, 80 ms, staying on the relay | 720; 888; 831 | 0; 0; 0 | 3,123; 2,435; 2,630 |
+
+**It takes all three**: the window, the budget and staying on the relay. Six runs of six then aborted nothing, with a booking p99 of 1.8 to 3.2 s. Two of them still did less than 733,000 a second.
+
+## Why none is shipped
+
+Staying was only longer timeouts, so a relay that hangs would cost a second. A path should leave a relay that has stopped, and never one that is merely behind. The budget has not met the fault suite, where a paused node needs many hedges at once.
+
+The window's floor would hold up sessions for no good reason: behind far calls, large values or one wide `GetEach`, and while a region fails over. A read-through call must still fall back to its database when the cache is silent, and not be turned away. These come from reading, and each needs a test.
