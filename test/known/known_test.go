@@ -1,4 +1,4 @@
-// Package known shows the bugs that the README lists as known issues, on real processes.
+// Package known shows the bugs that docs/known-issues.md lists, on real processes.
 //
 // Each script in scripts/ is expected to fail: it exits 1 while its bug is there, 0 if the bug
 // did not show, and 2 if it could not run. With CONTROL=1 it leaves its trigger out, and should
