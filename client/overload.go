@@ -34,47 +34,6 @@ func (b *batch) admit(now instant) error {
 	return errOwnOverload
 }
 
-// awaitStart holds a session's first batch until it may leave, and returns that time.
-func (b *batch) awaitStart(ctx context.Context, now instant) (instant, error) {
-	if !b.first() {
-		return now, nil
-	}
-	c := b.client
-	start := c.starts.Begin(now, len(b.calls))
-	if start == nil {
-		return now, nil
-	}
-	var err error
-	select {
-	case <-start.Turn:
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-time.After(min(overload.StartWait, b.deadline-now)):
-		err = errOwnOverload
-	}
-	if err == nil || !c.starts.GiveUp(start) {
-		return c.clock.now(), nil
-	}
-	if ended := c.clock.now(); ended-now >= overload.StartWait {
-		c.gate.Prove(ended)
-	}
-	return now, err
-}
-
-// endStart follows the first attempt of a batch, whose calls are unfinished if it failed.
-func (b *batch) endStart(err error) {
-	if !b.first() {
-		return
-	}
-	answered, distance := 0, time.Duration(0)
-	for i := 0; i < len(b.calls) && err == nil; i++ {
-		if cmd := &b.calls[i]; cmd.err == nil {
-			answered, distance = answered+1, max(distance, cmd.from.distance.Load()+cmd.tokenWait)
-		}
-	}
-	b.client.starts.End(b.client.clock.now(), len(b.calls), answered, distance)
-}
-
 // giveWay is called before each write.
 func (c *Client) giveWay(ctx context.Context) {
 	session, err := SessionFrom(ctx)

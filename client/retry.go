@@ -24,14 +24,9 @@ func (b *batch) run(ctx context.Context) error {
 		return err
 	}
 	b.deadline = cmp.Or(b.began, now) + cmp.Or(b.timeout, c.opts.Timeout)
-	now, err := b.awaitStart(ctx, now)
-	if err != nil {
-		return err
-	}
 	c.counters.commands.Add(uint64(len(b.calls)))
 	b.follow(now)
-	err = b.attempt(ctx, now)
-	b.endStart(err)
+	err := b.attempt(ctx, now)
 	b.count(b, err)
 	if err != nil {
 		return err
