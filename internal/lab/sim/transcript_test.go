@@ -80,7 +80,7 @@ func (t *transcript) take(p *pipe, batch []byte) {
 
 func (t *transcript) request(p *pipe, m *wire.Request) {
 	verb, id := verbNames[m.Verb], fmt.Sprint(p.from, m.ID)
-	if step, atomic := stepNames[m.Step]; atomic && m.Verb == wire.Write {
+	if step, atomic := stepNames[m.Write.Step]; atomic && m.Verb == wire.Write {
 		verb = step
 	}
 	text := verb

@@ -21,7 +21,7 @@ import (
 // awaitArrival is admitWrite's part in that.
 func (g *Gateway) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error) {
 	r, awaits := g.env.Awaits(past, g.local.Horizon)
-	op.request.Homebound = !awaits
+	op.request.Write.Homebound = !awaits
 	if _, held := errors.AsType[notArrivedError](op.heldFor); held {
 		op.TokenWait = g.env.Mono - op.since - op.Waited
 	}

@@ -131,7 +131,7 @@ func (c *atomic) describe(p *part) *wire.Request {
 }
 
 func (c *atomic) next(g *Gateway) {
-	op, step := c.Op, c.request.Step
+	op, step := c.Op, c.request.Write.Step
 	if c.request.Verb != wire.Write {
 		if c.looked(g) {
 			c.send(g)
@@ -157,7 +157,7 @@ func (c *atomic) next(g *Gateway) {
 
 // end knows that a write can no longer fail once it has committed.
 func (c *atomic) end(g *Gateway, err error) error {
-	if g.endTurn(c, err); c.request.Step > wire.CommitStep {
+	if g.endTurn(c, err); c.request.Write.Step > wire.CommitStep {
 		return nil
 	}
 	return err

@@ -55,7 +55,7 @@ func (g *Gateway) listWrites(op *Op, a *atomicWrite, step wire.Step) {
 			op.keys, op.parts = append(op.keys, key), append(op.parts, part{shard: shard, first: i, end: i + 1})
 		}
 	}
-	op.request.Step = step
+	op.request.Write.Step = step
 }
 
 // sendStep leaves a retirement to the next tick. Nobody waits for it, and there it shares
@@ -64,7 +64,7 @@ func (g *Gateway) sendStep(op *Op) {
 	queued := len(g.ready)
 	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
 	g.startRound(op, wire.Write)
-	if op.request.Step == wire.RetireStep {
+	if op.request.Write.Step == wire.RetireStep {
 		g.ready = g.ready[:queued]
 	}
 }
@@ -72,25 +72,25 @@ func (g *Gateway) sendStep(op *Op) {
 // describeStep gives req its step's write of the ith key.
 func (a *atomicWrite) describeStep(req *wire.Request, i int) {
 	version := a.mark.Version
-	switch req.Step {
+	switch req.Write.Step {
 	case wire.TrialStep, wire.MarkStep:
-		req.Record, req.Deletes, req.Retiming = a.marking, a.changes[i].Delete, stamp.Version{}
+		req.Write.Record, req.Write.Deletes, req.Write.Retiming = a.marking, a.changes[i].Delete, stamp.Version{}
 		if target := a.changes[i].Retimes; target != nil {
-			req.Record, req.Deletes = a.mark.RetimingRecord(), true // the value takes no more room
+			req.Write.Record, req.Write.Deletes = a.mark.RetimingRecord(), true // the value takes no more room
 			if target.Flags&mvcc.Dead == 0 {
-				req.Retiming = target.Version
+				req.Write.Retiming = target.Version
 			}
 		}
 	case wire.CommitStep:
-		req.Record = mvcc.Record{Version: version, Value: a.commit}
+		req.Write.Record = mvcc.Record{Version: version, Value: a.commit}
 		if a.packedCommit != nil {
-			req.Record.Value = a.packedCommit
+			req.Write.Record.Value = a.packedCommit
 		}
-		req.Deletes = !slices.ContainsFunc(a.changes, func(c Change) bool { return !c.Delete })
+		req.Write.Deletes = !slices.ContainsFunc(a.changes, func(c Change) bool { return !c.Delete })
 	case wire.ApplyStep:
-		req.Record = a.changes[i].Record(version)
+		req.Write.Record = a.changes[i].Record(version)
 	default:
-		req.Record = mvcc.Record{Version: version.Plus(1), Flags: mvcc.Dead}
+		req.Write.Record = mvcc.Record{Version: version.Plus(1), Flags: mvcc.Dead}
 	}
 }
 
@@ -98,7 +98,7 @@ func (a *atomicWrite) describeStep(req *wire.Request, i int) {
 func (a *atomicWrite) endStep(op *Op) {
 	req := &op.request
 	req.Cut.Merge(&op.past)
-	if req.Step == wire.CommitStep || req.Step == wire.ApplyStep {
+	if req.Write.Step == wire.CommitStep || req.Write.Step == wire.ApplyStep {
 		// The list of recent writes cannot stand for several keys.
 		op.Token.Saw(&req.Cut, a.mark.Version.Time)
 		op.Token.FoldPassed(&req.Cut)

@@ -34,9 +34,9 @@ func (g *Gateway) beginBrief(op *Op) bool {
 	g.unbind(op)
 	op.brief, op.round, op.open = true, g.round, 1
 	g.describeBrief(op, req)
-	if req.Own.Log != 0 { // the token no longer tells of that write
+	if req.Read.Own.Log != 0 { // the token no longer tells of that write
 		g.spellOut(op)
-		op.request.Own = req.Own
+		op.request.Read.Own = req.Read.Own
 	}
 	req.ID, req.Keys = op.partID(0), op.Keys
 	g.ask(to, place, p, req)
@@ -46,7 +46,7 @@ func (g *Gateway) beginBrief(op *Op) bool {
 
 func (g *Gateway) describeBrief(op *Op, req *wire.Request) {
 	g.requestFor(&op.Token, op.Keys, req)
-	req.Verb, req.MaxValue, req.ReadsThrough = wire.Read, op.MaxValue, op.ReadsThrough
+	req.Verb, req.Read.MaxValue, req.Read.ReadsThrough = wire.Read, op.MaxValue, op.ReadsThrough
 }
 
 // spellOut makes a brief Op like any other, in the same round.

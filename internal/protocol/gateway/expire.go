@@ -42,9 +42,9 @@ func (c *expire) start(g *Gateway) {
 	if c.enter(g); !g.plan(c.Op, c.Keys) {
 		return
 	}
-	c.request.Versions = true
+	c.request.Read.Versions = true
 	if c.unapplied != nil && !c.retiming.applied {
-		c.request.MaxValue = 0
+		c.request.Read.MaxValue = 0
 	}
 	c.unapplied = nil
 	if c.Plain {
@@ -131,10 +131,10 @@ func (c *expire) send(g *Gateway) {
 	if expires != 0 && expires <= id.Time {
 		expires = longAgo
 	}
-	c.request.Step, c.request.Retiming = wire.RetimeStep, id
-	c.request.Record = mvcc.Record{Version: c.retiming.target.Version, Expires: expires}
+	c.request.Write.Step, c.request.Write.Retiming = wire.RetimeStep, id
+	c.request.Write.Record = mvcc.Record{Version: c.retiming.target.Version, Expires: expires}
 	if !c.retiming.target.Found {
-		c.request.Record = mvcc.Retimed(c.retiming.target.outline, id, 0)
+		c.request.Write.Record = mvcc.Retimed(c.retiming.target.outline, id, 0)
 	}
 	g.startRound(c.Op, wire.Write)
 }

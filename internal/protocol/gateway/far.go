@@ -176,7 +176,7 @@ func (g *Gateway) dispatchFar(op *Op, p *part, req *wire.Request) {
 		g.allowFar(op, g.farTrip(to.id.Region()))
 	}
 	// Both speak of this region.
-	req.Own, req.Homebound = wire.Own{}, false
+	req.Read.Own, req.Write.Homebound = wire.Own{}, false
 	g.ask(to, place, p, req)
 }
 

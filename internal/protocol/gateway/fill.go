@@ -97,7 +97,7 @@ func (c *fill) start(g *Gateway) {
 			c.send(g)
 		}
 	} else if g.plan(c.Op, c.Keys) {
-		c.request.Load = probe
+		c.request.Read.Load = probe
 		g.startRound(c.Op, wire.Fresh)
 	}
 }
@@ -140,23 +140,23 @@ func (c *fill) send(g *Gateway) {
 	miss, grace := *ticket.Miss, g.env.Tuning.Grace
 	age := max(g.env.Now-ticket.At, 0)
 	miss.Floor = min(miss.Through, ticket.At+age-age%(grace/8)-grace/2)
-	c.request.Record = mvcc.NewFill(miss, ticket.At, c.Value, expires, c.Revision)
+	c.request.Write.Record = mvcc.NewFill(miss, ticket.At, c.Value, expires, c.Revision)
 	if packed := g.vetPacked(c.Op, c.Keys[0], c.Value, c.packed); packed != nil { // its version and digest are those of the value as it was written
-		c.request.Record.Value, c.request.Record.Packed = packed, true
+		c.request.Write.Record.Value, c.request.Write.Record.Packed = packed, true
 	}
 	if c.Ticket.Absent && expires != 0 {
-		c.request.Record = mvcc.NewNoRow(miss, ticket.At, c.Value, expires)
+		c.request.Write.Record = mvcc.NewNoRow(miss, ticket.At, c.Value, expires)
 	} else if c.Ticket.Absent {
-		c.request.Record = mvcc.Absence(&c.request.Record)
+		c.request.Write.Record = mvcc.Absence(&c.request.Write.Record)
 	}
 	if c.Ticket.Hint {
-		mvcc.InheritDispute(&c.request.Record)
+		mvcc.InheritDispute(&c.request.Write.Record)
 	}
-	if keyspace.OfGroup(c.Keys[0]) && !mvcc.IsNoRow(&c.request.Record) {
-		mvcc.SetInterchangeable(&c.request.Record)
+	if keyspace.OfGroup(c.Keys[0]) && !mvcc.IsNoRow(&c.request.Write.Record) {
+		mvcc.SetInterchangeable(&c.request.Write.Record)
 	}
 	if c.Ticket.At-miss.Through > nodeview.MaxLead {
-		mvcc.DateFill(&c.request.Record, c.Ticket.At)
+		mvcc.DateFill(&c.request.Write.Record, c.Ticket.At)
 	}
 	c.request.Cut, c.request.Now = c.Token.Past(), ticket.At
 	// Readers must be lifted above every version in its past, and its own is low.
@@ -165,7 +165,7 @@ func (c *fill) send(g *Gateway) {
 	// region's, if another stamps it.
 	far := !g.env.Map.SetOf(c.parts[0].shard).Has(g.home)
 	if now := c.Token.Now; far || now > g.env.Present() || now > c.request.Cut[g.home] && !g.ledger.Uptime.Has(now) {
-		mvcc.CarryLead(&c.request.Record, now)
+		mvcc.CarryLead(&c.request.Write.Record, now)
 	} else {
 		c.request.Cut.Raise(g.home, now)
 	}

@@ -14,7 +14,7 @@ type finisher struct {
 }
 
 // start takes the step after that of the request.
-func (c *finisher) start(g *Gateway) { g.startStep(c.Op, c.atomicWrite, c.request.Step+1) }
+func (c *finisher) start(g *Gateway) { g.startStep(c.Op, c.atomicWrite, c.request.Write.Step+1) }
 
 func (c *finisher) describe(p *part) *wire.Request {
 	c.describeStep(&c.request, p.first)
@@ -22,7 +22,7 @@ func (c *finisher) describe(p *part) *wire.Request {
 }
 
 func (c *finisher) next(g *Gateway) {
-	if c.endStep(c.Op); c.request.Step == wire.RetireStep || c.commit == nil {
+	if c.endStep(c.Op); c.request.Write.Step == wire.RetireStep || c.commit == nil {
 		g.finish(c.Op, nil)
 	} else {
 		c.start(g)
@@ -48,7 +48,7 @@ func (g *Gateway) finishLater(a *atomicWrite, last *wire.Request) {
 func (g *Gateway) apply(a *atomicWrite, t token.Token) {
 	op := &Op{Token: t}
 	g.clearUp(op)
-	op.request.Step = wire.CommitStep
+	op.request.Write.Step = wire.CommitStep
 	g.startFinisher(op, a)
 }
 

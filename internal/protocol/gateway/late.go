@@ -34,7 +34,7 @@ type dated struct {
 
 // peekBlind starts a round that only finds the versions to beat.
 func (d *dated) peekBlind(g *Gateway) {
-	d.request.Cut, d.request.Blind = stamp.Vector{}, true
+	d.request.Cut, d.request.Read.Blind = stamp.Vector{}, true
 	g.startRound(d.Op, wire.Peek)
 }
 
@@ -79,7 +79,7 @@ func (g *Gateway) arrival(op *Op) stamp.Time {
 // ceiling returns a time that covers the writes of the Op's keys which came before it. Another
 // region's clocks give none, and nor do those that have leapt since it asked.
 func (g *Gateway) ceiling(d *dated) stamp.Time {
-	if !g.late(d.Op) || d.Far || g.arrival(d.Op) > d.request.Arrived+leastPatience {
+	if !g.late(d.Op) || d.Far || g.arrival(d.Op) > d.request.Read.Arrived+leastPatience {
 		return stamp.Never
 	}
 	ceiling := max(d.ceiling, lineOf(d.Op).written)

@@ -50,7 +50,7 @@ func (g *Gateway) ReadLocally(r *LocalRead, stores Stores, req *wire.Request) bo
 		return false
 	}
 	g.requestFor(t, r.Keys, req)
-	req.ReadsThrough = r.ReadsThrough
+	req.Read.ReadsThrough = r.ReadsThrough
 	req.Verb = wire.Read
 	if r.View {
 		until := g.pickView(t, req)

@@ -19,7 +19,7 @@ func (l *look) describe(p *part) *wire.Request {
 		return &l.request
 	}
 	req := new(l.request)
-	req.Load, req.Wanted = nil, l.wanted[p.shard]
+	req.Read.Load, req.Read.Wanted = nil, l.wanted[p.shard]
 	return req
 }
 
@@ -69,14 +69,14 @@ func (l *look) retake(g *Gateway) {
 	req, queued := &l.request, len(g.ready)
 	view, now := req.Cut, req.Now
 	g.counts.SnapshotRetries++
-	if req.Lasting && !l.viewRefused {
+	if req.Read.Lasting && !l.viewRefused {
 		// Only a later time was demanded, for a version that is ahead of the clock. A trip to
 		// another region later, a new view of a busy key would have another such version.
 		l.picked = true
 	} else {
 		req.Cut.Merge(&l.past)
 	}
-	req.Now, req.Lasting = max(req.Now, l.now), l.Far
+	req.Now, req.Read.Lasting = max(req.Now, l.now), l.Far
 	// A view that waits for long falls behind the replicas' history, and is raised. The
 	// same wait then goes on in the next round, so its time does not begin again.
 	waitEnds := l.waitEnds()

@@ -38,7 +38,7 @@ func (op *Op) heedsMarks() bool { return op.is(reads) || op.readsToo }
 
 func (l *look) absorbMarks(p *part, m *wire.Reply) {
 	for _, mark := range m.Marks {
-		if l.heedsMarks() && mark.Key < p.end-p.first && !mark.Version.Less(l.request.Against) {
+		if l.heedsMarks() && mark.Key < p.end-p.first && !mark.Version.Less(l.request.Read.Against) {
 			mark.Key = int(uint16(l.order[p.first+mark.Key]))
 			l.marks = append(l.marks, mark)
 		}
@@ -215,15 +215,15 @@ func (l *look) overlay() {
 
 // show replaces a result by a record of a higher version.
 func (op *Op) show(result *Result, record mvcc.Record) {
-	*result = Result{Version: record.Version, Ticket: result.Ticket, hint: op.request.ReadsThrough && mvcc.IsHint(&record), outline: mvcc.Outline(&record)}
+	*result = Result{Version: record.Version, Ticket: result.Ticket, hint: op.request.Read.ReadsThrough && mvcc.IsHint(&record), outline: mvcc.Outline(&record)}
 	if miss := result.Ticket.Miss; miss != nil && miss.Version.Less(record.Version) {
 		miss.Version = record.Version
 	}
 	op.now = max(op.now, mvcc.Reached(&record))
-	switch load := op.request.Load; {
+	switch load := op.request.Read.Load; {
 	case !mvcc.Live(&record, op.request.Now):
 		op.now = max(op.now, record.Expires)
-	case result.hint && !op.request.KeepsHints:
+	case result.hint && !op.request.Read.KeepsHints:
 	case load == nil || load.Accepts(&record, record.Value):
 		result.Found, result.Value, result.Expires = true, record.Value, record.Expires
 	}

@@ -24,11 +24,11 @@ func (g *Gateway) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 		t.FoldPassed(&floor)
 		t.FoldForeign(g.home) // see arrival.go
 	}
-	req.Own = wire.Own{}
+	req.Read.Own = wire.Own{}
 	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
 		before := t.Cut[g.home]
 		if w, only := t.FoldKey(keyspace.Hash(keys[i])); only && w.Region == g.home {
-			req.Own = wire.Own{Before: before, Log: w.Replica + 1}
+			req.Read.Own = wire.Own{Before: before, Log: w.Replica + 1}
 		}
 	}
 	req.Cut, req.Era, req.Visited = t.Cut, 0, t.Visited
@@ -60,7 +60,7 @@ func (g *Gateway) pickView(t *token.Token, req *wire.Request) (until stamp.Vecto
 
 // coverToken is pickView for a req that has a floor.
 func (g *Gateway) coverToken(t *token.Token, req *wire.Request) (until stamp.Vector) {
-	req.TokenCut = t.Cut
+	req.Read.TokenCut = t.Cut
 	g.env.Clamp(&req.Cut)
 	req.Cut.Merge(&t.Cut)
 	req.Now = max(req.Now, t.Now, g.env.Now, req.Cut.Max())

@@ -17,7 +17,7 @@ func (c *retain) start(g *Gateway) {
 	for shard := range g.shardsInUse {
 		op.parts = append(op.parts, part{shard: shard, end: 1})
 	}
-	op.request = wire.Request{Era: g.env.Era, Now: g.env.Now, Record: mvcc.Record{Version: stamp.Version{Time: g.env.Now}}}
+	op.request = wire.Request{Era: g.env.Era, Now: g.env.Now, Write: wire.WriteArgs{Record: mvcc.Record{Version: stamp.Version{Time: g.env.Now}}}}
 	op.deadline = max(op.deadline, g.env.Mono+g.writeWait(op))
 	g.startRound(op, wire.Write)
 }

@@ -33,8 +33,8 @@ func (op *Op) readsVersions() bool {
 
 func (g *Gateway) readVersions(op *Op) {
 	req := &op.request
-	req.Versions, req.Against, req.MaxValue = true, op.version, 1
-	req.OfMessage = op.FixedVersion
+	req.Read.Versions, req.Read.Against, req.Read.MaxValue = true, op.version, 1
+	req.Write.OfMessage = op.FixedVersion
 	g.startRound(op, wire.Fresh)
 }
 

@@ -20,7 +20,7 @@ type refusers map[keyspace.Shard]stamp.Time
 
 // noteRefuser takes a part that was refused, or whose group is out.
 func (g *Gateway) noteRefuser(op *Op, p *part) {
-	if !op.request.Step.Marks() {
+	if !op.request.Write.Step.Marks() {
 		return
 	}
 	if g.refusers == nil {

@@ -98,7 +98,7 @@ func (w *write) looked(g *Gateway) (ready bool) {
 // acknowledge ends a write of one key, which its replica has confirmed.
 func (w *write) acknowledge(g *Gateway) {
 	t, req := &w.Token, &w.request
-	t.Now = max(t.Now, req.Record.Version.Time, req.Retiming.Time)
+	t.Now = max(t.Now, req.Write.Record.Version.Time, req.Write.Retiming.Time)
 	if w.wrote.Safe != 0 {
 		w.wrote.Tag = token.TagOf(keyspace.Hash(w.Keys[0]))
 		t.Wrote(w.wrote)
@@ -146,7 +146,7 @@ func (g *Gateway) fixVersion(w *write) bool {
 	}
 	w.prepareToWrite()
 	if w.sentNow > version.Time {
-		w.request.Above = w.sentNow // see awaitsClock
+		w.request.Write.Above = w.sentNow // see awaitsClock
 	}
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
 	w.deadline = max(w.deadline, g.env.Mono+g.writeWait(w.Op))

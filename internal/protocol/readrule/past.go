@@ -38,7 +38,7 @@ func (rd *Reading) dependOnKey(hash uint64, key []byte) {
 // a request whose reply a fill or a write will be judged by.
 func (rd *Reading) dependOnSettled(hash uint64, key []byte, record *mvcc.Record) {
 	req := rd.req
-	reads := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && req.Load == nil && !req.Versions && !req.Outlines
+	reads := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && req.Read.Load == nil && !req.Read.Versions && !req.Read.Outlines
 	if _, marked := mvcc.FirstMark(record); reads && !marked && !keyspace.Reserved(key) {
 		if least := rd.keys.SettledPast(hash, record); recovery.TokenCut(req).Covers(&least) {
 			rd.Reply.Past.Merge(&least)
@@ -88,7 +88,7 @@ func (rd *Reading) awaits(past *stamp.Vector) bool {
 // replica which logged it, so this one's is not far behind.
 func (rd *Reading) onlyGuessCovers(e *mvcc.Entry) bool {
 	for r := range topology.RegionsIn(rd.View.Guessed &^ (1 << rd.st.Home)) {
-		if e.Origin == rd.st.Home && e.Deps[r] > max(rd.req.TokenCut[r], rd.st.Floor[r]) {
+		if e.Origin == rd.st.Home && e.Deps[r] > max(rd.req.Read.TokenCut[r], rd.st.Floor[r]) {
 			return true
 		}
 	}
@@ -104,7 +104,7 @@ func (rd *Reading) expose(e *mvcc.Entry) {
 		return
 	}
 	// Only the cut of a Read is still the stamp of that write.
-	own := req.Verb == wire.Read && req.Own.Log == e.Coordinator && e.From == req.Cut[st.Home] && e.From > req.Own.Before
+	own := req.Verb == wire.Read && req.Read.Own.Log == e.Coordinator && e.From == req.Cut[st.Home] && e.From > req.Read.Own.Before
 	if own && (!st.SyncsAlways || e.Safe == e.From) || rd.owner.CameByCopy(e) {
 		return
 	}

@@ -18,7 +18,7 @@ import (
 // cleared since. The store has every write under its watermark, so an old one only covers fewer
 // tokens. It is of no more use once the horizon has passed its floor.
 func Read(view *nodeview.View, st *Standing, keys Versions, req *wire.Request, rd *Reading) *wire.Reply {
-	plain := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && req.Load == nil && !req.Versions
+	plain := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && req.Read.Load == nil && !req.Read.Versions
 	if !plain || !st.Serving || !st.Clearance.Passes(view, req) || !st.holdsKeys(view.Scopes, req) {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (st *Standing) holdsKeys(table *topology.Scopes, req *wire.Request) bool {
 // shard's. Its entry server has yet to hear of that. An atomic write that has committed
 // may always finish, since its marks keep the prefix from being found vacant.
 func Misplaced(table *topology.Scopes, regions topology.RegionSet, req *wire.Request) bool {
-	if table == nil || req.Verb == wire.Write && req.Step == wire.ApplyStep {
+	if table == nil || req.Verb == wire.Write && req.Write.Step == wire.ApplyStep {
 		return false
 	}
 	return slices.ContainsFunc(req.Keys, func(key []byte) bool {

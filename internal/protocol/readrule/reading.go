@@ -65,7 +65,7 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 		return Wait
 	}
 	if req.Verb == wire.Snapshot {
-		rd.View, rd.Now = mvcc.View{At: req.Cut, Guessed: req.Guessed}, req.Now
+		rd.View, rd.Now = mvcc.View{At: req.Cut, Guessed: req.Read.Guessed}, req.Now
 		if !req.Cut.Covers(&rd.Need) || !req.Cut.Covers(&st.Horizon) || st.Seals.Exceeded(&req.Cut) {
 			rd.Begin(req.ID, wire.Raise).Past = st.Floor
 			rd.Reply.Past.Merge(&rd.Need)
@@ -76,7 +76,7 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 		rd.View.At.Merge(&st.Floor)
 	}
 	if req.Verb == wire.Read && st.holdsOwn(req) {
-		rd.Need[st.Home] = req.Own.Before
+		rd.Need[st.Home] = req.Read.Own.Before
 	}
 	if !st.Watermark.Covers(&rd.Need) {
 		return Wait
@@ -110,19 +110,19 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 		// A key that was seen to have expired never comes back.
 		k.Value, reply.Now = wire.Value{}, max(reply.Now, min(r.Expires, rd.Now))
 	}
-	marked := !rd.req.Blind && rd.showMarks(hash, key)
+	marked := !rd.req.Read.Blind && rd.showMarks(hash, key)
 	// A fresh read may show a write before the view has its past from other regions. So only
 	// a write of this region is sure to hide one that yields to it.
 	mayHide := k.Entry != nil && k.Entry.Origin == rd.st.Home
-	if marked || rd.req.Outlines && (mayHide || !rd.req.Blind) {
+	if marked || rd.req.Read.Outlines && (mayHide || !rd.req.Read.Blind) {
 		k.Value.Outline = rd.keys.OutlineOf(hash, key, k.Record, k.Entry, &rd.View)
 	}
 	if k.Value.Found && mvcc.IsNoRow(&k.Record) {
-		if k.Value.Hint = rd.req.Load != nil && rd.req.Load.Absences; !k.Value.Hint {
+		if k.Value.Hint = rd.req.Read.Load != nil && rd.req.Read.Load.Absences; !k.Value.Hint {
 			k.Value = wire.Value{Outline: k.Value.Outline}
 		}
-	} else if rd.req.ReadsThrough && k.Value.Found && mvcc.IsHint(&k.Record) {
-		if !rd.req.KeepsHints {
+	} else if rd.req.Read.ReadsThrough && k.Value.Found && mvcc.IsHint(&k.Record) {
+		if !rd.req.Read.KeepsHints {
 			k.Value = wire.Value{Outline: k.Value.Outline}
 		}
 		k.Value.Hint = true
@@ -148,7 +148,7 @@ func (rd *Reading) showMarks(hash uint64, key []byte) (marked bool) {
 func (rd *Reading) Add(key []byte) bool {
 	value, reply := &rd.key.Value, &rd.Reply
 	bytes := value.Size()
-	if most := rd.req.MaxValue; most != 0 && bytes > most {
+	if most := rd.req.Read.MaxValue; most != 0 && bytes > most {
 		if _, commit := mvcc.MarkOfCommit(key); !commit {
 			value.Bytes, value.Packed, value.Withheld, bytes = nil, false, bytes, 0
 			value.Version = cmp.Or(value.Version, rd.key.Record.Version)

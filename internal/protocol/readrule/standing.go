@@ -104,8 +104,8 @@ func (st *Standing) liftsPastCut(cut *stamp.Vector) bool {
 // key, so that reading it back need not wait for its time to close. A log's
 // stamps only rise, so any entry stamped at or after the write proves it.
 func (st *Standing) holdsOwn(req *wire.Request) bool {
-	if req.Own.Log == 0 || req.Own.Log > topology.Replicas || st.Gap.Open() {
+	if req.Read.Own.Log == 0 || req.Read.Own.Log > topology.Replicas || st.Gap.Open() {
 		return false
 	}
-	return st.Stamped[req.Own.Log-1] >= max(req.Cut[st.Home], 1)
+	return st.Stamped[req.Read.Own.Log-1] >= max(req.Cut[st.Home], 1)
 }

@@ -40,14 +40,14 @@ func TestAClearancePassesOnlyWhatTheGateWould(t *testing.T) {
 		var c Clearance
 		g.Brief(&c)
 		late := stamp.Vector{end, end}
-		if fresh := (wire.Request{Verb: wire.Snapshot, Era: view.Era, Cut: late, TokenCut: late}); c.Passes(view, &fresh) == g.Doubts.Impugned {
+		if fresh := (wire.Request{Verb: wire.Snapshot, Era: view.Era, Cut: late, Read: wire.ReadArgs{TokenCut: late}}); c.Passes(view, &fresh) == g.Doubts.Impugned {
 			t.Fatalf("%+v misjudges a new session", c)
 		}
 		if at, sure := upTo(end), (stamp.Intervals{g.Undoubted()}); sure.Has(at) && g.MayBeRefused(at) {
 			t.Fatalf("%d may be refused, though %v are undoubted", at, sure)
 		}
 		for _, verb := range []wire.Verb{wire.Read, wire.Snapshot} {
-			req := wire.Request{Verb: verb, Era: upTo(end), Cut: times(), TokenCut: times(), Before: times(), Visited: uint8(dice.IntN(4))}
+			req := wire.Request{Verb: verb, Era: upTo(end), Cut: times(), Before: times(), Visited: uint8(dice.IntN(4)), Read: wire.ReadArgs{TokenCut: times()}}
 			if !c.Passes(view, &req) {
 				continue
 			}

@@ -22,7 +22,7 @@ func TestOnlyAnInquestSparesAnOlderSession(t *testing.T) {
 		g := newGate(new(nodeview.View))
 		g.NoteLoss(g.home, wire.Loss{At: at, Recovered: recovered, Epoch: epoch, Destroyed: c.destroyed})
 		for _, req := range []*wire.Request{
-			{Verb: wire.Snapshot, Cut: late, TokenCut: early},
+			{Verb: wire.Snapshot, Cut: late, Read: wire.ReadArgs{TokenCut: early}},
 			{Verb: wire.Read, Cut: late, Before: early, Restart: restart},
 		} {
 			if lost := g.inLoss(req, g.home); lost != c.lost {

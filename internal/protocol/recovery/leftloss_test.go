@@ -32,8 +32,8 @@ func TestAPrefixRefusesEverySessionThatItsFormerShardsDid(t *testing.T) {
 		view.Scopes = &topology.Scopes{Losses: []topology.LeftLoss{left}}
 		for range 20 {
 			req := wire.Request{Verb: wire.Snapshot, Keys: [][]byte{nil}, Era: upTo(era), Restart: upTo(era)}
-			req.TokenCut[0] = 1 + upTo(era)
-			req.Cut[0], req.Before[0] = req.TokenCut[0]+upTo(2), upTo(req.TokenCut[0])
+			req.Read.TokenCut[0] = 1 + upTo(era)
+			req.Cut[0], req.Before[0] = req.Read.TokenCut[0]+upTo(2), upTo(req.Read.TokenCut[0])
 			for i := range shards {
 				if g := shards[i]; g.inLoss(&req, 0) && !lostInFormerScope(g.view, &req) {
 					t.Fatalf("%+v lets %+v pass, which %+v refused", left, req, g.Loss(0))

@@ -188,7 +188,7 @@ func (g *Gate) NoteLoss(r stamp.Region, loss wire.Loss) {
 // era, and the replica has yet to hear whether that was this shard's. The write would be
 // hidden from its own session then. A fill is not; see mvcc.DateFill.
 func (g *Gate) MayPredateLoss(req *wire.Request, born stamp.Time) bool {
-	if born >= req.Era || req.Era > g.view.Now || req.Record.Flags&mvcc.Filled != 0 {
+	if born >= req.Era || req.Era > g.view.Now || req.Write.Record.Flags&mvcc.Filled != 0 {
 		return false
 	}
 	for r := range g.liveRemotes {

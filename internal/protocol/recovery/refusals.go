@@ -177,7 +177,7 @@ func (g *Gate) namesUnheardTime(cut *stamp.Vector) bool {
 // TokenCut returns the token's own times, which no floor has raised.
 func TokenCut(req *wire.Request) *stamp.Vector {
 	if req.Verb == wire.Snapshot {
-		return &req.TokenCut
+		return &req.Read.TokenCut
 	}
 	return &req.Cut
 }

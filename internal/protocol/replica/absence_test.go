@@ -13,7 +13,7 @@ var fare = [][]byte{[]byte("fare")}
 
 // loadFare reads through a replica, for a loader.
 func loadFare(s *Replica, loader uint64) *wire.Reply {
-	return s.reads.look(&wire.Request{Verb: wire.Read, Keys: fare, Cut: s.watermark, ReadsThrough: true, Load: &wire.LoadOptions{Loader: loader}})
+	return s.reads.look(&wire.Request{Verb: wire.Read, Keys: fare, Cut: s.watermark, Read: wire.ReadArgs{ReadsThrough: true, Load: &wire.LoadOptions{Loader: loader}}})
 }
 
 // answerMiss returns the entry that a replica logs for a row, or for none if that is nil.
@@ -30,7 +30,7 @@ func answerMiss(t *testing.T, s *Replica, row []byte) *mvcc.Entry {
 	}
 	before := s.own().last
 	s.current, s.neighbours.peers[1].heard, s.env.AbsentBytes = true, start, 1<<20
-	s.writes.write(topology.MakeID(0, 1), &wire.Request{Verb: wire.Write, Keys: fare, Record: record, Now: start})
+	s.writes.write(topology.MakeID(0, 1), &wire.Request{Verb: wire.Write, Keys: fare, Now: start, Write: wire.WriteArgs{Record: record}})
 	if s.own().last == before {
 		t.Fatal("the fill was refused")
 	}

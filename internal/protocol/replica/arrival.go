@@ -32,11 +32,11 @@ func (s *writes) writeOnArrival(from topology.NodeID, req *wire.Request) {
 
 // hasPastOf reports whether a write may be logged, and marks it so.
 func (s *writes) hasPastOf(req *wire.Request) bool {
-	if !req.Homebound {
+	if !req.Write.Homebound {
 		_, awaits := s.env.Awaits(&req.Cut, s.Horizon)
-		req.Homebound = !awaits
+		req.Write.Homebound = !awaits
 	}
-	return req.Homebound
+	return req.Write.Homebound
 }
 
 // releaseEarly lets go of the writes whose past has arrived, or is not going to.

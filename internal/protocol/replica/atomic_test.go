@@ -52,7 +52,7 @@ func TestARetirementWaitsForTheValueThatACopyBrought(t *testing.T) {
 		Records: []wire.KeyRecord{{Key: key, Record: value}},
 	})
 
-	applied := s.writes.screenApply(&wire.Request{Step: wire.ApplyStep, Keys: [][]byte{key}, Record: value, Cut: stamp.Vector{1: written}})
+	applied := s.writes.screenApply(&wire.Request{Keys: [][]byte{key}, Cut: stamp.Vector{1: written}, Write: wire.WriteArgs{Step: wire.ApplyStep, Record: value}})
 	if applied == nil || applied.Outcome != wire.OK {
 		t.Fatalf("the answer is %+v", applied)
 	}

@@ -128,8 +128,8 @@ func (s *writes) writeOrHold(from topology.NodeID, req *wire.Request) {
 // holdWrite returns a copy of a write, whose gateway is told to wait.
 func (s *writes) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
 	w := s.reads.newWaiter(from, req)
-	w.req.Record.Value = bytes.Clone(req.Record.Value)
-	w.req.Record.History = bytes.Clone(req.Record.History)
+	w.req.Write.Record.Value = bytes.Clone(req.Write.Record.Value)
+	w.req.Write.Record.History = bytes.Clone(req.Write.Record.History)
 	s.refuse(from, req.ID, wire.Held)
 	return w
 }
@@ -141,7 +141,7 @@ func (s *writes) releaseHeld() {
 		w := s.heldWrites[0]
 		overdue := s.env.Mono-w.since >= nodeview.MaxHold
 		switch {
-		case s.hasRoomFor(&w.req), overdue && (w.req.Record.Flags&mvcc.Dead != 0 || deletes(&w.req)):
+		case s.hasRoomFor(&w.req), overdue && (w.req.Write.Record.Flags&mvcc.Dead != 0 || deletes(&w.req)):
 			s.write(w.node, &w.req)
 		case overdue:
 			s.refuse(w.node, w.req.ID, wire.Behind)

@@ -35,7 +35,7 @@ func TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere(t *testing.T)
 		s.env.Reclaimer = mvcc.NewReclaimer(scratch.InMemory(), c.evicts)
 		c.prepare(s)
 		s.purged, s.watermark = start-stamp.Second, stamp.Vector{start + ms, start + ms}
-		value := s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Versions: true}).Values[0]
+		value := s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Read: wire.ReadArgs{Versions: true}}).Values[0]
 		if value.Found || value.Retained != c.want {
 			t.Errorf("%s: the read gives %+v", name, value)
 		}
@@ -62,7 +62,7 @@ func TestSuchAnExpiryDeletesOnlyWhatItsReplicaHadHad(t *testing.T) {
 		s, _ := activeReplica()
 		c.prepare(s)
 		s.purged, s.watermark = line+s.env.Tuning.Grace, stamp.Vector{start + ms, start + ms}
-		outline := s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Versions: true}).Values[0].Outline
+		outline := s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Read: wire.ReadArgs{Versions: true}}).Values[0].Outline
 		for _, written := range []stamp.Time{c.lastGone - stamp.Second, c.lastGone, c.lastGone + 2} {
 			for first := range 2 {
 				entries := []*mvcc.Entry{remoteEntry(written, 0, 3), remoteEntry(start, 0, 0)}

@@ -64,7 +64,7 @@ func TestNoOtherEntryPassesForASessionsOwn(t *testing.T) {
 		}
 		s.group.commit(other.Seq, late)
 		ack := s.acks.pending[0]
-		if showsAtOnce(s, other, &wire.Request{Verb: wire.Read, Cut: stamp.Vector{ack.safe}, Own: wire.Own{Log: ack.log + 1}}) {
+		if showsAtOnce(s, other, &wire.Request{Verb: wire.Read, Cut: stamp.Vector{ack.safe}, Read: wire.ReadArgs{Own: wire.Own{Log: ack.log + 1}}}) {
 			t.Errorf("%s: it is shown, though only two replicas have it", name)
 		}
 	}
@@ -75,7 +75,7 @@ func TestOnlyAReadsCutNamesTheSessionsOwnEntry(t *testing.T) {
 	e := coordinateAt(s, start+ms)
 	s.group.commit(e.Seq, 0)
 	for verb, want := range map[wire.Verb]bool{wire.Read: true, wire.Snapshot: false} {
-		if showsAtOnce(s, e, &wire.Request{Verb: verb, Cut: stamp.Vector{e.From}, Own: wire.Own{Log: 1}}) != want {
+		if showsAtOnce(s, e, &wire.Request{Verb: verb, Cut: stamp.Vector{e.From}, Read: wire.ReadArgs{Own: wire.Own{Log: 1}}}) != want {
 			t.Errorf("verb %d shows it at once: %t", verb, !want)
 		}
 	}

@@ -33,10 +33,10 @@ func TestALateChangeOfTTLRepeatsNoValueWhoseTombstoneMayBePurged(t *testing.T) {
 		}
 		s.closed = start
 		value := mvcc.Record{Version: stamp.Version{Time: old}, Value: []byte("12A")}
-		req := &wire.Request{Verb: wire.Write, Step: wire.ApplyStep, Keys: [][]byte{[]byte("fare")}, Record: mvcc.Retimed(&value, id, start+stamp.Second)}
+		req := &wire.Request{Verb: wire.Write, Keys: [][]byte{[]byte("fare")}, Write: wire.WriteArgs{Step: wire.ApplyStep, Record: mvcc.Retimed(&value, id, start+stamp.Second)}}
 		logged := s.writes.screenApply(req) == nil
-		if logged != c.logged || logged && (len(req.Record.Value) > 0) != c.value || mvcc.AppliedAs(&req.Record) != id {
-			t.Errorf("with the value %s: logged %v, as %+v", name, logged, req.Record)
+		if logged != c.logged || logged && (len(req.Write.Record.Value) > 0) != c.value || mvcc.AppliedAs(&req.Write.Record) != id {
+			t.Errorf("with the value %s: logged %v, as %+v", name, logged, req.Write.Record)
 		}
 	}
 }

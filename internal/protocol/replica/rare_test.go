@@ -178,7 +178,7 @@ func TestAWriteFromBeforeAnUnheardLossIsRefused(t *testing.T) {
 		s, _ := activeReplica()
 		s.env.Map.Regions[1], s.watermark[1] = &topology.Region{}, story.heard
 		req := &wire.Request{Verb: wire.Write, Era: era, Keys: [][]byte{[]byte("fare")}}
-		req.Record.Version.Time = story.born
+		req.Write.Record.Version.Time = story.born
 		if got := s.writes.checkLimits(req); got != story.want {
 			t.Errorf("%s: the outcome is %d, want %d", name, got, story.want)
 		}

@@ -12,7 +12,7 @@ import (
 // readThrough reads the key of remoteEntry as far as a time of region 1.
 func readThrough(s *Replica, through stamp.Time, load *wire.LoadOptions) *wire.Reply {
 	s.watermark = stamp.Vector{start, start + stamp.Second}
-	return s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{1: through}, ReadsThrough: true, Load: load})
+	return s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{1: through}, Read: wire.ReadArgs{ReadsThrough: true, Load: load}})
 }
 
 func TestALateHintIsAMissBesideASpilledRevision(t *testing.T) {

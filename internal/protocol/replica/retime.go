@@ -11,7 +11,7 @@ import (
 // That is the version which this one evicted. Once its tombstone is purged, it is all below the purge line.
 // So a write that the replica has yet to receive is left alone.
 func (s *versions) showRetained(req *wire.Request, hash uint64, key []byte, found *mvcc.Record, value *wire.Value) {
-	if value.Found || req.Blind {
+	if value.Found || req.Read.Blind {
 		return
 	}
 	ended, known := s.store.LastEvicted(hash, key, *found)
@@ -49,21 +49,21 @@ func (s *versions) mayRepeat(req *wire.Request, target stamp.Version) (ok, repla
 // if this replica still has its value. Whatever replaced that version has then not
 // settled here, so its tombstone will outlast the change wherever that goes.
 func (s *versions) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
-	if req.Record.Flags&mvcc.Dead != 0 { // it found none; see showRetained
-		return req.Record, true
+	if req.Write.Record.Flags&mvcc.Dead != 0 { // it found none; see showRetained
+		return req.Write.Record, true
 	}
 	record, e := s.findAsRead(req)
-	if record.Version.Less(req.Record.Version) {
+	if record.Version.Less(req.Write.Record.Version) {
 		// The read found it in a commit record, and it may have been applied since.
 		record, e = s.store.Find(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
 	}
-	if record.Version != req.Record.Version || record.Flags&mvcc.Dead != 0 {
+	if record.Version != req.Write.Record.Version || record.Flags&mvcc.Dead != 0 {
 		return mvcc.Record{}, false
 	}
 	if e != nil {
 		record = e.Original()
 	}
-	return mvcc.Retimed(&record, req.Retiming, req.Record.Expires), true
+	return mvcc.Retimed(&record, req.Write.Retiming, req.Write.Record.Expires), true
 }
 
 // findAsRead returns what the past of a write shows of its key, or what has since settled.

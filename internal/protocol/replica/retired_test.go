@@ -105,7 +105,7 @@ func TestAViewThatAGapLiftedPastTheFinalTimeIsTakenAgain(t *testing.T) {
 	s, _ := activeReplica()
 	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
 	for token, want := range map[stamp.Time]wire.Outcome{final: wire.Raise, final + 1: wire.Lost} {
-		req := &wire.Request{Verb: wire.Snapshot, Cut: stamp.Vector{1: start}, TokenCut: stamp.Vector{1: token}}
+		req := &wire.Request{Verb: wire.Snapshot, Cut: stamp.Vector{1: start}, Read: wire.ReadArgs{TokenCut: stamp.Vector{1: token}}}
 		if reply := s.reads.look(req); reply == nil || reply.Outcome != want {
 			t.Errorf("a token at %d got %+v, want outcome %d", token, reply, want)
 		}

@@ -65,7 +65,7 @@ func (s *reads) standingFor(req *wire.Request, st *readrule.Standing) {
 	if st.Regions = s.regions; s.regions != topology.Everywhere {
 		st.NodeHorizon, st.NodeFloor = s.env.horizon, s.env.Floor()
 	}
-	if j := req.Own.Log - 1; j < topology.Replicas {
+	if j := req.Read.Own.Log - 1; j < topology.Replicas {
 		st.Stamped[j] = s.local().logs[j].lastStamp()
 	}
 }

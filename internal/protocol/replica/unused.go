@@ -18,7 +18,7 @@ func (s *versions) takesOldRow(req *wire.Request, hash uint64, view *mvcc.View, 
 	switch {
 	case len(reply.Marks) > 0:
 		return false
-	case reply.Values[0].Found && mvcc.FilledBelow(&shown, req.Load.Revision):
+	case reply.Values[0].Found && mvcc.FilledBelow(&shown, req.Read.Load.Revision):
 		reply.Values[0] = wire.Value{}
 		return true
 	case miss.Version != stamp.Version{} || miss.Seen.Max() != 0:

@@ -15,7 +15,7 @@ func TestNoKeyIsUnusedAfterItsEvictionOrALoss(t *testing.T) {
 	loss := wire.Loss{At: start - 100*ms, Hides: start - 100*ms}
 	s.watermark = stamp.Vector{start + ms, start + ms}
 	missOf := func(key string) *mvcc.Miss {
-		return s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte(key)}, Era: loss.At, Load: &wire.LoadOptions{Unused: true}}).Miss
+		return s.reads.look(&wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte(key)}, Era: loss.At, Read: wire.ReadArgs{Load: &wire.LoadOptions{Unused: true}}}).Miss
 	}
 	if miss := missOf("fare"); miss != nil {
 		t.Errorf("an evicted key gets the miss %+v", miss)

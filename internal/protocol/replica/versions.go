@@ -21,23 +21,23 @@ type versions struct {
 func (s *versions) deletesValue(req *wire.Request) bool {
 	key := req.Keys[0]
 	held, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
-	return req.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
+	return req.Write.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
 }
 
 // showVersion adds what an export needs to know of a key, or a write that must beat its version.
 func (s *versions) showVersion(req *wire.Request, hash uint64, key []byte, k *readrule.Key, rd *readrule.Reading) {
 	value, record, reply := &k.Value, &k.Record, &rd.Reply
-	if req.Versions {
-		value.Version = s.versionAgainst(req.Against, hash, key, record)
+	if req.Read.Versions {
+		value.Version = s.versionAgainst(req.Read.Against, hash, key, record)
 		s.showRetained(req, hash, key, record, value)
-		reply.Safe = max(reply.Safe, s.madeBy(value.Version, record, k.Entry, req.ExactAfter))
+		reply.Safe = max(reply.Safe, s.madeBy(value.Version, record, k.Entry, req.Read.ExactAfter))
 	}
 	if req.Verb == wire.Peek {
-		highest, madeBy, deleted := s.highestVersion(hash, key, req.ExactAfter)
+		highest, madeBy, deleted := s.highestVersion(hash, key, req.Read.ExactAfter)
 		value.Deleted = deleted
 		value.Bytes, value.Packed, value.Version, reply.Safe = nil, false, highest, max(reply.Safe, madeBy)
 	}
-	value.Retimed, reply.Cursor = mvcc.RetimedBy(record), uint64(s.versionCeiling(req.Arrived))
+	value.Retimed, reply.Cursor = mvcc.RetimedBy(record), uint64(s.versionCeiling(req.Read.Arrived))
 }
 
 // madeBy returns when the write of a version had been made, given a record that was
@@ -58,7 +58,7 @@ func (s *versions) madeBy(version stamp.Version, found *mvcc.Record, e *mvcc.Ent
 // purged a higher one, it has no rank. Misses there would take its version, and their fills lose
 // wherever the higher one remains or is replayed. None was purged if the key still has what its miss saw.
 func (s *versions) lostFill(req *wire.Request) mvcc.Record {
-	lost, miss := mvcc.LostFill(&req.Record), mvcc.MissOf(&req.Record)
+	lost, miss := mvcc.LostFill(&req.Write.Record), mvcc.MissOf(&req.Write.Record)
 	if max(miss.Floor, miss.Version.Time) >= s.stable-s.env.Tuning.Grace {
 		return lost
 	}

@@ -46,7 +46,7 @@ func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
 }
 
 // Leases reports whether the request is about a lease.
-func (m *Request) Leases() bool { return m.Load != nil && m.Load.Loader != 0 }
+func (m *Request) Leases() bool { return m.Read.Load != nil && m.Read.Load.Loader != 0 }
 
 // loadOptions walks options, or nil. What it reads is the caller's to keep.
 func (c *codec) loadOptions(options **LoadOptions) {
