@@ -44,7 +44,7 @@ func (c *barrier) start(g *Gateway) {
 }
 
 func (c *barrier) absorb(_ *Gateway, _ *part, m *wire.Reply) {
-	c.era = max(c.era, stamp.Time(m.Cursor))
+	c.era = max(c.era, m.Era)
 }
 
 func (c *barrier) next(g *Gateway) {

@@ -18,8 +18,8 @@ var errUnfinished = fmt.Errorf("%w an atomic write has yet to reach all its keys
 
 type count struct {
 	basic
-	// upTo is what the round asks about, and latest covers the open records that it has found.
-	upTo, latest stamp.Time
+	// latest covers the open records that the round has found.
+	latest stamp.Time
 }
 
 func (c *count) start(g *Gateway) {
@@ -30,17 +30,17 @@ func (c *count) start(g *Gateway) {
 
 // ask asks for the open records up to a time, or with zero for the keys.
 func (c *count) ask(g *Gateway, upTo stamp.Time) {
-	c.Cursor, c.latest, c.upTo, c.request.Cursor = 0, 0, upTo, uint64(upTo)
+	c.Cursor, c.latest, c.request.OpenUpTo = 0, 0, upTo
 	c.deadline = max(c.deadline, g.env.Mono+g.readWait(c.Op))
 	g.startRound(c.Op, wire.Count)
 }
 
 func (c *count) absorb(_ *Gateway, _ *part, m *wire.Reply) {
-	c.Cursor, c.latest = c.Cursor+m.Cursor, max(c.latest, m.Safe)
+	c.Cursor, c.latest = c.Cursor+m.Count, max(c.latest, m.Safe)
 }
 
 func (c *count) next(g *Gateway) {
-	switch upTo := c.upTo; {
+	switch upTo := c.request.OpenUpTo; {
 	case upTo == 0:
 		c.Token.Saw(&c.past, c.now)
 		g.finish(c.Op, nil)

@@ -32,7 +32,7 @@ func (l *look) absorb(g *Gateway, p *part, m *wire.Reply) {
 		return
 	}
 	l.absorbMarks(p, m)
-	l.ceiling = max(l.ceiling, stamp.Time(m.Cursor))
+	l.ceiling = max(l.ceiling, m.Ceiling)
 	for i := range min(len(m.Values), p.end-p.first) {
 		v, result := &m.Values[i], &l.Results[uint16(l.order[p.first+i])]
 		l.take(result, v)

@@ -39,7 +39,7 @@ func (c *polling) start(g *Gateway) {
 }
 
 func (c *polling) absorb(_ *Gateway, _ *part, m *wire.Reply) {
-	c.poll.era = max(c.poll.era, stamp.Time(m.Cursor))
+	c.poll.era = max(c.poll.era, m.Era)
 }
 
 func (c *polling) next(g *Gateway) { g.finish(c.Op, nil) }
@@ -57,5 +57,5 @@ func (g *Gateway) Tally(p *Poll) wire.Reply {
 	if p.op.Err != nil || p.scopes != g.env.Scopes || p.op.Token.Restart > g.env.Restart {
 		return wire.Reply{Outcome: wire.Undecided}
 	}
-	return wire.Reply{Past: p.op.past, Now: p.op.now, Cursor: uint64(p.era)}
+	return wire.Reply{Past: p.op.past, Now: p.op.now, Finding: wire.Finding{Era: p.era}}
 }

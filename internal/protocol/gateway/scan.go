@@ -23,7 +23,7 @@ func (c *scan) check(g *Gateway) error {
 func (c *scan) start(g *Gateway) {
 	c.parts = append(c.parts, part{shard: ScanShard(c.Cursor)})
 	if g.plan(c.Op, nil) {
-		c.request.Cursor = scanPosition(c.Cursor)
+		c.request.Position = scanPosition(c.Cursor)
 		g.startRound(c.Op, wire.List)
 	}
 }
@@ -32,8 +32,8 @@ func (c *scan) absorb(g *Gateway, p *part, m *wire.Reply) {
 	for i := range m.Values {
 		c.Results = append(c.Results, Result{Found: !m.Values[i].Hint, Value: c.keep(m.Values[i].Bytes)})
 	}
-	c.Cursor = ScanCursor(p.shard, m.Cursor)
-	if m.Cursor == 0 {
+	c.Cursor = ScanCursor(p.shard, m.Position)
+	if m.Position == 0 {
 		c.Cursor = ScanCursor(g.nextListed(int(p.shard)+1), 0)
 	}
 }

@@ -76,13 +76,13 @@ func (g *Gate) WhyLost(req *wire.Request) (loss Loss, lost bool) {
 // Explain adds the Loss to a reply with the outcome Lost, in fields that it has no other use for.
 func (g *Gate) Explain(req *wire.Request, reply *wire.Reply) *wire.Reply {
 	loss, _ := g.WhyLost(req)
-	reply.Cursor, reply.Safe, reply.Now = uint64(loss.Origin), loss.At, loss.DroppedAt
+	reply.Region, reply.Safe, reply.Now = loss.Origin, loss.At, loss.DroppedAt
 	reply.Past[loss.Origin], reply.Until[loss.Origin] = loss.From, loss.Until
 	return reply
 }
 
 // LossIn returns what a reply with the outcome Lost says of its cause.
 func LossIn(reply *wire.Reply) Loss {
-	r := stamp.Region(reply.Cursor % stamp.MaxRegions)
+	r := reply.Region
 	return Loss{Origin: r, At: reply.Safe, From: reply.Past[r], Until: reply.Until[r], DroppedAt: reply.Now}
 }

@@ -46,14 +46,14 @@ func (s *versions) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *w
 			add(e.Hash, e.Key)
 		}
 	}
-	reply.Cursor = end
+	reply.Position = end
 }
 
 // answerCount answers a wire.Count. It counts the keys that have a value, expired or not, and takes
 // no account of spilled entries, which it would have to read from disk.
 func (s *versions) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
 	if upTo == 0 {
-		reply.Cursor = uint64(s.store.Count(view))
+		reply.Count = uint64(s.store.Count(view))
 		return
 	}
 	for mark, at := range s.store.CommitRecords() {

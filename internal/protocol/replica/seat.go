@@ -165,6 +165,6 @@ func (s *seat) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
 
 func (s *seat) refuseCutOff(to topology.NodeID, id uint64, r stamp.Region) {
 	reply := s.newReply(id, wire.CutOff)
-	reply.Cursor = uint64(r)
+	reply.Region = r
 	s.env.Out.Reply(to, reply)
 }

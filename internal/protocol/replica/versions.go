@@ -37,7 +37,7 @@ func (s *versions) showVersion(req *wire.Request, hash uint64, key []byte, k *re
 		value.Deleted = deleted
 		value.Bytes, value.Packed, value.Version, reply.Safe = nil, false, highest, max(reply.Safe, madeBy)
 	}
-	value.Retimed, reply.Cursor = mvcc.RetimedBy(record), uint64(s.versionCeiling(req.Read.Arrived))
+	value.Retimed, reply.Ceiling = mvcc.RetimedBy(record), s.versionCeiling(req.Read.Arrived)
 }
 
 // madeBy returns when the write of a version had been made, given a record that was
