@@ -1,6 +1,6 @@
 # A sudden peak collapses a region
 
-This problem is open. None of the changes below is in the tree.
+This problem is open. None of the changes below is in the tree; commit 2e0499a6 has the window and the budget.
 
 ## The problem
 
