@@ -22,6 +22,9 @@ func (s *stage) page(database func(from string, keys []string) []string, keys ..
 		body, _ := io.ReadAll(r.Body)
 		asked, short := strings.Fields(string(body)), strings.Fields(strings.ReplaceAll(string(body), s.key(""), ""))
 		for i, row := range database(r.URL.Path[1:], short) {
+			if r.URL.Path == "/primary" {
+				s.fromPrimary(row)
+			}
 			if row != "" {
 				fmt.Fprintln(w, asked[i], row)
 			}
@@ -59,7 +62,8 @@ func pageOfRows(s *stage) {
 			got = append(got, <-queries)
 		}
 		if strings.Join(got, " ") != asked {
-			s.mismatch(strings.Join(got, " "), asked)
+			s.requireNoFallback()
+			s.Fatalf("the queries were %q, not %q", got, asked)
 		}
 	}
 

@@ -25,6 +25,9 @@ import (
 // row reads a key whose copies in the database are these, each as "value revision".
 func (s *stage) row(key, group, standby, primary string) step {
 	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/primary" {
+			s.fromPrimary(primary)
+		}
 		_, _ = io.WriteString(w, map[string]string{"/any": standby, "/primary": primary}[r.URL.Path])
 	}))
 	return step{Op: "row", Key: s.key(key), Group: group, URL: url, TTLMs: 60_000}

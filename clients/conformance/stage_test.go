@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -25,7 +26,7 @@ func TestEveryClientPassesEveryStory(t *testing.T) {
 			for _, story := range stories {
 				t.Run(story.name, func(t *testing.T) {
 					story.tell(&stage{
-						T: t, cluster: cluster, second: second, driver: driver, token: "new",
+						T: t, cluster: cluster, second: second, driver: driver, token: "new", loaded: new(sync.Map),
 						east: []string{cluster.Node("us-east-2").Addr}, west: []string{cluster.Node("us-west-2").Addr},
 					})
 				})
@@ -46,6 +47,7 @@ type stage struct {
 	// The rest is for stalls_test.go. Kind goes before the addresses of the story's clients.
 	kind, fallbacks []string
 	retellings      int
+	loaded          *sync.Map // the values that the primary has given since the last steps began
 }
 
 // key returns a key that no other story uses.
@@ -79,6 +81,7 @@ func (s *stage) encode(cache []string, steps ...step) string {
 // want runs steps in the task's session, and requires these results.
 func (s *stage) want(results string, cache []string, steps ...step) {
 	s.Helper()
+	s.loaded.Clear()
 	status, body, token := s.post("/run", []string{s.token}, s.encode(cache, steps...))
 	if status != http.StatusOK {
 		s.Fatalf("got %d %.300q, want %.300q", status, body, results)

@@ -76,9 +76,25 @@ func (s *stage) requireNoFallback() {
 	}
 }
 
-// mismatch fails a story whose steps gave other results than it wanted.
+// fromPrimary takes note of a row, which may end with its revision, and returns it.
+func (s *stage) fromPrimary(row string) string {
+	value, _, _ := strings.Cut(row, " ")
+	s.loaded.Store(value, true)
+	return row
+}
+
+// mismatch fails a story whose steps gave other results than it wanted. A fallback can explain only a
+// miss, an error or a row that the primary has just given.
 func (s *stage) mismatch(got, want string) {
 	s.Helper()
+	split := func(results string) []string { return strings.Fields(strings.ReplaceAll(results, ",", " ")) }
+	wanted := split(want)
+	for i, result := range split(got) {
+		_, loaded := s.loaded.Load(result)
+		if !loaded && result != "nil" && result[0] != '!' && (i >= len(wanted) || result != wanted[i]) {
+			s.Fatalf("got %.300q, want %.300q", got, want)
+		}
+	}
 	s.requireNoFallback()
 	if before, code, _ := strings.Cut(got, "!"); strings.HasPrefix(want, before) && (code == "TRYAGAIN" || code == "UNAVAILABLE") {
 		s.spoil("got %.300q, want %.300q", got, want)

@@ -137,7 +137,7 @@ func wideFanOut(s *stage) {
 }
 
 func (s *stage) load(key string, loader func() string) step {
-	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, loader()) }))
+	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, s.fromPrimary(loader())) }))
 	return step{Op: "load", Key: s.key(key), URL: url, TTLMs: 60_000}
 }
 
