@@ -131,3 +131,13 @@ func TestAnExportBesideEvictionsTakesNoPeersAnswer(t *testing.T) {
 		t.Error("a group counts as evicting though one of its nodes says otherwise")
 	}
 }
+
+func TestAnExportBesideEvictionsReadsARegionOfTwoGroups(t *testing.T) {
+	t.Parallel()
+	s := &slowImport{t: t, cluster: devtest.Start(t, devtest.Options{Regions: 1, Nodes: 6, NoRace: true, ServeArgs: []string{"--evict"}})}
+	c := s.dial("us-east-1")
+	for _, key := range []string{"fare", "seat", "tax"} {
+		testutil.Eventually(t, key+" is set", func() bool { return c.Do("SET", key, "399").Err() == nil })
+	}
+	wantOutput(t, "3 exported", "export", "--dir", s.cluster.Dir())
+}

@@ -118,9 +118,12 @@ func (c *plainSession) scan(args [][]byte) (err error) {
 	if !wanted {
 		l.cursor = 0 // every key is a string
 	}
-	for steps := 1; wanted; steps++ {
+	for steps, shard := 1, node.ScanShard(l.cursor); wanted; steps++ {
 		if err := c.list(&l); err != nil {
 			return err
+		}
+		if c.ownReplicas && node.ScanShard(l.cursor) != shard {
+			break // this node may not hold the next
 		}
 		wanted = l.cursor != 0 && int64(l.seen) < min(count, maxListed) && steps < maxScanSteps && len(l.text) < maxPageBytes
 	}
