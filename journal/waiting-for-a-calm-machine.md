@@ -25,3 +25,9 @@ Nine tests were dealt to the [lanes](shorter-ci.md) as serial, though their subt
 CI took about 25 minutes on 32 cores. The lanes took 419 s, of which 9 were waiting, and the parallel tests 201 s.
 
 One test failed, as steal rose to 11% half-way through it. `TestSessionsThatCrossACutSpareLocalOnes` allows the p99 of 4 s to be twice that of the 4 s before, and they were 14.2 and 7.0 ms. In six calmer runs the ratio was 0.5 to 1.5. A faster product would not lower a ratio, so such a spell can still fail this test.
+
+## One lane
+
+In the second run the same test failed in the same way, with 3.2 and then 16.5 ms, and two tests of long links failed with 12% and 18% stolen. Twice at one place in the order points to a neighbour in the other lane, though that was not shown. So the timed tests now run one at a time, which should add about seven minutes. In the first nine minutes of such a run, only [the healing through a short queue](a-late-healing-through-a-short-queue.md) failed, and for a cause of its own.
+
+We also guessed that a node had begun needless rounds. Raising their threshold from 20 to 120 µs changed nothing clear in four runs, under 8 to 19% of steal.

@@ -116,14 +116,14 @@ const (
 	mostGain = 1.1
 	// paceBurst is the most sending that a pause makes up for.
 	paceBurst = 10 * time.Millisecond
-	// The reserve's lanes start openEvery apart, which is a quarter of 1 Gbit/s, since the
+	// The reserve's lanes start openEvery apart, which is a fifth of 1 Gbit/s, since the
 	// trunks of three replicas may share a link.
-	openEvery = time.Second * firstWindow / (125e6 / 4)
+	openEvery = time.Second * firstWindow / (125e6 / 5)
 	// Second copies get half that rate, since the second flight may still be leaving. So
 	// duplicateEvery is the time for a whole chunk, which is half a first window.
 	duplicateEvery = openEvery
 	// turnBurst is the most of either that a pause makes up for.
-	turnBurst = 4 * time.Millisecond
+	turnBurst = 2 * time.Millisecond
 )
 
 // The relations that the code relies on. One that does not hold fails to compile.
