@@ -105,10 +105,10 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 		rd.keys.KeepHidden(hash, key, &k.Record, &rd.View, &reply.Until)
 	}
 	if r := &k.Record; mvcc.Live(r, rd.Now) && !mvcc.Predates(r, rd.st.HidesBelow) {
-		k.Value = wire.Value{Found: true, Bytes: r.Value, Packed: r.Packed, Expires: r.Expires}
+		k.Value = wire.Value{Found: true, Bytes: r.Value, Packed: r.Packed, Type: r.Type, Expires: r.Expires}
 	} else {
 		// A key that was seen to have expired never comes back.
-		k.Value, reply.Now = wire.Value{}, max(reply.Now, min(r.Expires, rd.Now))
+		k.Value, reply.Now = wire.Value{Type: r.Type}, max(reply.Now, min(r.Expires, rd.Now))
 	}
 	marked := !rd.req.Read.Blind && rd.showMarks(hash, key)
 	// A fresh read may show a write before the view has its past from other regions. So only

@@ -1,0 +1,9 @@
+package gateway
+
+import "github.com/waypoint-cache/waypoint/internal/protocol/wire"
+
+// Watched returns the condition that the ith key is as this Op found it. It must be a Get for Outlines.
+func (op *Op) Watched(i int) *wire.Watch {
+	found := &op.Results[i]
+	return &wire.Watch{Found: found.Found, Version: found.Version, Retimed: found.retimed, At: op.request.Now}
+}
