@@ -53,6 +53,7 @@ var kinds = [kindCount]struct {
 	Sync:      {blank[barrier], 0},
 	Pin:       {blank[pin], 0},
 	Stamp:     {blank[stamping], 0},
+	Decide:    {blank[decide], writes | oneKey | undated},
 	tallying:  {blank[polling], 0},
 	finishing: {blank[finisher], 0},
 	checking:  {blank[markSearch], 0},
