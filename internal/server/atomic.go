@@ -3,7 +3,7 @@ package server
 import (
 	"errors"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The commands that write several keys at once. MULTI is in multi.go.
@@ -11,7 +11,7 @@ import (
 var errNoChanges = errors.New("ERR WP.ATOMIC needs at least one SET key value [EX s | PX ms] or DEL key")
 
 // parseAtomic reads what follows WP.ATOMIC's token. The results point into args.
-func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byte, late bool, err error) {
+func parseAtomic(command []byte, args [][]byte) (changes []gateway.Change, id []byte, late bool, err error) {
 	for len(args) > 0 && err == nil {
 		switch {
 		case len(args) > 1 && is(args[0], "ID") && id == nil:
@@ -19,9 +19,9 @@ func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byt
 		case is(args[0], "LATE") && !late:
 			late, args = true, args[1:]
 		case len(args) > 1 && is(args[0], "DEL"):
-			changes, args = append(changes, node.Change{Key: args[1], Delete: true}), args[2:]
+			changes, args = append(changes, gateway.Change{Key: args[1], Delete: true}), args[2:]
 		case len(args) > 2 && is(args[0], "SET"):
-			change := node.Change{Key: args[1], Value: args[2]}
+			change := gateway.Change{Key: args[1], Value: args[2]}
 			args = args[3:]
 			if len(args) > 1 && ttlUnit(args[0]) != 0 {
 				change.TTL, err = parseTTL(args[1], ttlUnit(args[0]), command)
@@ -43,7 +43,7 @@ func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byt
 	return changes, id, late, nil
 }
 
-func keysOf(changes []node.Change) [][]byte {
+func keysOf(changes []gateway.Change) [][]byte {
 	keys := make([][]byte, len(changes))
 	for i := range changes {
 		keys[i] = changes[i].Key
@@ -66,7 +66,7 @@ func (c *conn) wpAtomic(args [][]byte) error {
 	}
 	// No client can give a message another ID.
 	r.Changes, r.MustLive = changes, !late && !r.FixedVersion
-	return c.start(r, node.Atomic, keys, args[1])
+	return c.start(r, gateway.Atomic, keys, args[1])
 }
 
 func (c *plainSession) mset(args [][]byte) error {
@@ -78,20 +78,20 @@ func (c *plainSession) mset(args [][]byte) error {
 }
 
 // parsePairs reads an MSET.
-func parsePairs(args [][]byte) (changes []node.Change, err error) {
+func parsePairs(args [][]byte) (changes []gateway.Change, err error) {
 	if len(args)%2 == 0 {
 		return nil, wrongArity(args[0])
 	}
 	for pairs := args[1:]; len(pairs) > 0; pairs = pairs[2:] {
-		changes = append(changes, node.Change{Key: pairs[0], Value: pairs[1]})
+		changes = append(changes, gateway.Change{Key: pairs[0], Value: pairs[1]})
 	}
 	return changes, nil
 }
 
 // plainAtomic returns the request that makes changes together. If any is a delete, its
 // Results say for each whether the key had a value before them all.
-func plainAtomic(changes []node.Change) *request {
-	r := plain(node.Atomic, keysOf(changes)...)
+func plainAtomic(changes []gateway.Change) *request {
+	r := plain(gateway.Atomic, keysOf(changes)...)
 	r.Changes, r.MaxValue = changes, 1
 	return r
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // A stock client in cluster mode sends each key to the one node that its map names.
@@ -53,11 +53,11 @@ func (c *plainSession) introduce(name string) {
 
 // plainFailure acts on the failure of a plain command, and returns its reply.
 func (c *plainSession) plainFailure(err error) error {
-	if errors.Is(err, node.ErrLost) {
+	if errors.Is(err, gateway.ErrLost) {
 		// The session is the connection's, and only a new connection has a new one.
 		c.ending = err
 	}
-	if !errors.Is(err, node.ErrTryAgain) || !c.host.CutOff() {
+	if !errors.Is(err, gateway.ErrTryAgain) || !c.host.CutOff() {
 		return err
 	}
 	c.refusing.Store(true)

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -43,7 +43,7 @@ func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], fal
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
 
 func (c *plainSession) dump(keys [][]byte, withHints bool) error {
-	r := plain(node.Get, keys...)
+	r := plain(gateway.Get, keys...)
 	r.ReadsThrough, r.OwnReplica = withHints, c.ownReplicas
 	err := checkKeys(keys)
 	if err == nil {
@@ -52,7 +52,7 @@ func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 	if err != nil {
 		return err
 	}
-	return c.replyWithValues(r, func(dst []byte, results []node.Result) []byte {
+	return c.replyWithValues(r, func(dst []byte, results []gateway.Result) []byte {
 		lists := 2
 		if withHints {
 			lists++

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -78,11 +78,11 @@ func parseExpire(args [][]byte) (lifetime, error) {
 
 // retime gives a key's value a lifetime, and calls then with what it was before. A value
 // over maxValue is left out of that.
-func (c *plainSession) retime(key []byte, life lifetime, maxValue int, then func(*node.Result)) error {
+func (c *plainSession) retime(key []byte, life lifetime, maxValue int, then func(*gateway.Result)) error {
 	if life.left(c.host.Now()) < 0 {
 		return c.readAndDelete(key, maxValue, then)
 	}
-	r := plain(node.Expire, key)
+	r := plain(gateway.Expire, key)
 	r.TTL, r.Deadline, r.MaxValue = life.ttl, life.deadline, maxValue
 	if err := checkKeys(r.Keys); err != nil {
 		return err
@@ -93,10 +93,10 @@ func (c *plainSession) retime(key []byte, life lifetime, maxValue int, then func
 // readAndDelete is retime for a lifetime that is over. A mere change of TTL would lose
 // to a later one from another region, which would bring the value back. A key that
 // has no value is deleted too, since an earlier write or fill may be on its way.
-func (c *plainSession) readAndDelete(key []byte, maxValue int, then func(*node.Result)) error {
+func (c *plainSession) readAndDelete(key []byte, maxValue int, then func(*gateway.Result)) error {
 	r, err := c.read([][]byte{key}, cmp.Or(maxValue, keyspace.MaxValueBytes))
 	if err == nil {
-		err = c.run(func(*request) {}, plain(node.Del, key))
+		err = c.run(func(*request) {}, plain(gateway.Del, key))
 	}
 	if err == nil {
 		then(&r.Results[0])
@@ -145,5 +145,5 @@ func (c *plainSession) getEx(args [][]byte) error {
 		return err
 	}
 	defer c.release(bytes)
-	return c.retime(args[1], life, 0, func(r *node.Result) { c.out = appendValues(c.out, c.version, []node.Result{*r}) })
+	return c.retime(args[1], life, 0, func(r *gateway.Result) { c.out = appendValues(c.out, c.version, []gateway.Result{*r}) })
 }

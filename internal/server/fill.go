@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -36,7 +36,7 @@ func (c *conn) wpLoad(args [][]byte) (err error) {
 		return err
 	}
 	r.Plain = r.Load.Unused
-	return c.start(r, node.Get, args[1:2], args[2])
+	return c.start(r, gateway.Get, args[1:2], args[2])
 }
 
 func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
@@ -107,14 +107,14 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 		return err
 	}
 	r.Value, r.Ticket.Absent = r.keep(args[2]), absent
-	return c.start(r, node.Fill, args[1:2], args[3])
+	return c.start(r, gateway.Fill, args[1:2], args[3])
 }
 
 func (c *conn) wpRetain(args [][]byte) error {
 	if len(args) > 1 {
 		return errRetainOption
 	}
-	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, plain(node.Retain))
+	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, plain(gateway.Retain))
 }
 
 func parseRevision(text []byte) (mvcc.Revision, error) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // held is a run of pipelined plain reads, or of such writes, that has not started yet.
@@ -27,7 +27,7 @@ type held struct {
 type heldRead struct {
 	array bool
 	// describe, if set, answers from all that the keys hold but their values.
-	describe func([]node.Result)
+	describe func([]gateway.Result)
 }
 
 func (r heldRead) needsValues() bool { return r.describe == nil }
@@ -98,7 +98,7 @@ func (c *plainSession) countReads() {
 func (c *plainSession) runReads(keys [][]byte) {
 	r, err := c.read(keys, 0)
 	switch {
-	case err != nil && len(keys) > 1 && errors.Is(err, node.ErrTryAgain):
+	case err != nil && len(keys) > 1 && errors.Is(err, gateway.ErrTryAgain):
 		c.runReadsAround(keys, r.Unanswered(), err)
 		return
 	case err != nil && len(keys) > 1 && strings.HasPrefix(err.Error(), "ERR "): // one key may be to blame
@@ -111,7 +111,7 @@ func (c *plainSession) runReads(keys [][]byte) {
 		c.runStretches(keys, r.Results)
 		return
 	default:
-		err = c.replyWithValues(r, func(dst []byte, _ []node.Result) []byte { return dst })
+		err = c.replyWithValues(r, func(dst []byte, _ []gateway.Result) []byte { return dst })
 	}
 	for i := 0; err != nil && i < len(keys); i++ {
 		c.fail(err.Error())
@@ -144,7 +144,7 @@ func (c *plainSession) runReadsAround(keys [][]byte, unanswered []bool, refusal 
 
 // runStretches runs GETs of large values a few at a time, going by earlier results,
 // so that the client reads some replies before the next are built.
-func (c *plainSession) runStretches(keys [][]byte, sizes []node.Result) {
+func (c *plainSession) runStretches(keys [][]byte, sizes []gateway.Result) {
 	for first := 0; first < len(keys); {
 		end, bytes := first+1, size(&sizes[first])
 		for ; end < len(keys) && bytes+size(&sizes[end]) <= stretchBytes; end++ {

@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
@@ -39,7 +39,7 @@ func (c *plainSession) runMixedReads() {
 	}
 }
 
-func (c *plainSession) answerRead(read heldRead, results []node.Result) {
+func (c *plainSession) answerRead(read heldRead, results []gateway.Result) {
 	switch {
 	case !read.needsValues():
 		read.describe(results)
@@ -66,7 +66,7 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 func (c *plainSession) runSnapshot(keys [][]byte) {
 	r, err := c.read(keys, 0)
 	if err == nil {
-		err = c.replyWithValues(r, func(dst []byte, results []node.Result) []byte { return resp.AppendArray(dst, len(results)) })
+		err = c.replyWithValues(r, func(dst []byte, results []gateway.Result) []byte { return resp.AppendArray(dst, len(results)) })
 	}
 	if err != nil {
 		c.fail(err.Error())

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -45,7 +45,7 @@ func (c *plainSession) runWrites() {
 	case len(h.writes) == 1 || slices.ContainsFunc(h.writes, func(q queued) bool { return q.verb != setVerb || len(q.changes) > 1 }):
 		c.writeInTurn(false, nil, nil)
 	default: // SETs can share their first round
-		r := plain(node.Outbid, h.keys...)
+		r := plain(gateway.Outbid, h.keys...)
 		err := c.run(func(*request) {}, r)
 		c.writeInTurn(err == nil, unansweredAmong(h.keys, r, err), err)
 	}
@@ -101,15 +101,15 @@ func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 	key := q.changes[0].Key
 	switch {
 	case q.verb == expireVerb:
-		err = c.retime(key, q.life, 1, func(r *node.Result) { count = q.life.changes(r.Found, r.Expires != 0) })
+		err = c.retime(key, q.life, 1, func(r *gateway.Result) { count = q.life.changes(r.Found, r.Expires != 0) })
 	case q.verb == delVerb:
 		err = c.run(func(r *request) { count += countFound(r.Results) }, deletesOf(keysOf(q.changes))...)
 	case len(q.changes) > 1:
 		err = c.run(func(*request) {}, plainAtomic(q.changes))
 	default:
-		r := plain(node.Del, key)
+		r := plain(gateway.Del, key)
 		if ttl := c.left(q.life); ttl >= 0 {
-			r.Kind, r.Value, r.TTL = node.Set, q.changes[0].Value, ttl
+			r.Kind, r.Value, r.TTL = gateway.Set, q.changes[0].Value, ttl
 		}
 		r.Plain = !outbid
 		err = c.run(func(*request) {}, r)
@@ -129,11 +129,11 @@ func (c *plainSession) left(life lifetime) stamp.Time {
 // refused. It reorders keys.
 func deletesOf(keys [][]byte) (all []*request) {
 	if i := slices.IndexFunc(keys, keyspace.Reserved); i >= 0 {
-		return []*request{plain(node.Del, keys[i])}
+		return []*request{plain(gateway.Del, keys[i])}
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
-		all = append(all, plain(node.Del, key))
+		all = append(all, plain(gateway.Del, key))
 	}
 	return all
 }

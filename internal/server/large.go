@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -33,9 +33,9 @@ func (c *pipeline) allow(r *request) {
 	r.MaxValue = bytes / len(r.Keys)
 }
 
-func size(r *node.Result) int { return len(r.Value) + r.Withheld }
+func size(r *gateway.Result) int { return len(r.Value) + r.Withheld }
 
-func totalSize(results []node.Result) (bytes int) {
+func totalSize(results []gateway.Result) (bytes int) {
 	for i := range results {
 		bytes += size(&results[i])
 	}
@@ -61,7 +61,7 @@ func (b *body) write(p []byte) {
 	}
 }
 
-func (b *body) writeValue(v resp.Version, r *node.Result) {
+func (b *body) writeValue(v resp.Version, r *gateway.Result) {
 	var scratch [framingBytes]byte
 	if !r.Found {
 		b.write(v.AppendNull(scratch[:0]))
@@ -104,7 +104,7 @@ func (c *pipeline) startGathering(r *request) {
 func (c *pipeline) gather(r *request) (*body, error) {
 	for attempt := 1; ; attempt++ {
 		if totalSize(r.Results) > keyspace.MaxReadBytes {
-			return nil, node.ErrTooLarge
+			return nil, gateway.ErrTooLarge
 		}
 		b := &body{reserved: totalSize(r.Results) + len(r.Results)*framingBytes}
 		if err := c.server.unread.reserve(b.reserved, &c.unread, c.server.abandon); err != nil {
@@ -132,7 +132,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 
 // readAgain replaces r's outcome by that of a new read.
 func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
-	again := &host.Call{Op: node.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
+	again := &host.Call{Op: gateway.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
 	again.OwnReplica = r.OwnReplica
 	if err := c.call(again); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 // fetchAll writes all of r's values to b.
 func (c *pipeline) fetchAll(r *request, b *body) error {
 	for first := 0; first < len(r.Results); {
-		piece := &host.Call{Op: node.Op{Kind: node.Fetch, Token: r.Token}}
+		piece := &host.Call{Op: gateway.Op{Kind: gateway.Fetch, Token: r.Token}}
 		end := first
 		for ; end < len(r.Results) && piece.Transfer < pieceBytes; end++ {
 			if bytes := r.Results[end].Withheld; bytes > 0 {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -38,7 +38,7 @@ func (m *multi) held() int {
 type queued struct {
 	verb verb
 	// changes has its keys, and for a set their values.
-	changes []node.Change
+	changes []gateway.Change
 	life    lifetime
 }
 
@@ -104,8 +104,8 @@ func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 	return nil
 }
 
-func changesNaming(keys [][]byte) []node.Change {
-	changes := make([]node.Change, len(keys))
+func changesNaming(keys [][]byte) []gateway.Change {
+	changes := make([]gateway.Change, len(keys))
 	for i, key := range keys {
 		changes[i].Key = key
 	}
@@ -114,13 +114,13 @@ func changesNaming(keys [][]byte) []node.Change {
 
 func queueSet(args [][]byte) (queued, error) {
 	life, err := parseSetOptions(args)
-	return queued{setVerb, []node.Change{{Key: args[1], Value: args[2]}}, life}, err
+	return queued{setVerb, []gateway.Change{{Key: args[1], Value: args[2]}}, life}, err
 }
 
 func queueSetWithTTL(unit stamp.Time) func(args [][]byte) (queued, error) {
 	return func(args [][]byte) (queued, error) {
 		ttl, err := parseTTL(args[2], unit, args[0])
-		return queued{setVerb, []node.Change{{Key: args[1], Value: args[3]}}, lifetime{ttl: ttl}}, err
+		return queued{setVerb, []gateway.Change{{Key: args[1], Value: args[3]}}, lifetime{ttl: ttl}}, err
 	}
 }
 
@@ -135,13 +135,13 @@ func queueExists(args [][]byte) (queued, error) { return queueKeys(existsVerb, a
 
 func queueExpire(args [][]byte) (queued, error) {
 	life, err := parseExpire(args)
-	return queued{expireVerb, []node.Change{{Key: args[1]}}, life}, err
+	return queued{expireVerb, []gateway.Change{{Key: args[1]}}, life}, err
 }
 
 func queueKeys(v verb, keys [][]byte) queued {
 	q := queued{verb: v}
 	for _, key := range keys {
-		q.changes = append(q.changes, node.Change{Key: key})
+		q.changes = append(q.changes, gateway.Change{Key: key})
 	}
 	return q
 }
@@ -194,7 +194,7 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 		q := &queue[i]
 		if key := q.changes[0].Key; !plan.has(key) {
 			keys, lives[string(key)] = append(keys, key), q.life
-		} else if err := c.inspect(keysOf(q.changes), func(r []node.Result) { plan.pretend(i, q, &r[0]) }); err != nil {
+		} else if err := c.inspect(keysOf(q.changes), func(r []gateway.Result) { plan.pretend(i, q, &r[0]) }); err != nil {
 			return err
 		}
 	}
@@ -203,7 +203,7 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	return c.withOutlines(keys, func(found []node.Result) error {
+	return c.withOutlines(keys, func(found []gateway.Result) error {
 		for _, i := range plan.expiries {
 			if at, lone := slices.BinarySearchFunc(keys, queue[i].changes[0].Key, bytes.Compare); lone {
 				plan.pretend(i, &queue[i], &found[at])
@@ -223,8 +223,8 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 }
 
 // withOutlines calls then with all that an atomic write needs to change the keys' TTLs.
-func (c *plainSession) withOutlines(keys [][]byte, then func([]node.Result) error) error {
-	r := plain(node.Get, keys...)
+func (c *plainSession) withOutlines(keys [][]byte, then func([]gateway.Result) error) error {
+	r := plain(gateway.Get, keys...)
 	r.Outlines = true
 	if err := c.step(r); err != nil {
 		return err
@@ -237,7 +237,7 @@ func (c *plainSession) withOutlines(keys [][]byte, then func([]node.Result) erro
 		}
 		defer c.release(size)
 		r.free()
-		r = plain(node.Get, keys...)
+		r = plain(gateway.Get, keys...)
 		r.Outlines, r.MaxValue, r.Transfer = true, keyspace.MaxValueBytes, size
 		if err := c.step(r); err != nil {
 			return err
@@ -263,7 +263,7 @@ func (c *plainSession) execExists(queue []queued) error {
 	for _, q := range queue {
 		keys = slices.Concat(keys, keysOf(q.changes))
 	}
-	return c.inspect(keys, func(results []node.Result) {
+	return c.inspect(keys, func(results []gateway.Result) {
 		c.out = resp.AppendArray(c.out, len(queue))
 		for _, q := range queue {
 			c.out, results = resp.AppendInt(c.out, countFound(results[:len(q.changes)])), results[len(q.changes):]
@@ -275,7 +275,7 @@ func (c *plainSession) execExists(queue []queued) error {
 type writePlan struct {
 	// changes has every change in order, and index the place of each key's last. It is nil
 	// if there are only sets, which never ask.
-	changes []node.Change
+	changes []gateway.Change
 	index   map[string]int
 	// counts has the reply of each command that gives a number.
 	counts []int64
@@ -288,7 +288,7 @@ type writePlan struct {
 }
 
 func planWrites(queue []queued, now stamp.Time) *writePlan {
-	p := &writePlan{changes: make([]node.Change, 0, len(queue)), counts: make([]int64, len(queue))}
+	p := &writePlan{changes: make([]gateway.Change, 0, len(queue)), counts: make([]int64, len(queue))}
 	if slices.ContainsFunc(queue, func(q queued) bool { return q.verb != setVerb }) {
 		p.index, p.expiring = make(map[string]int, len(queue)), map[string]bool{}
 	}
@@ -306,7 +306,7 @@ func planWrites(queue []queued, now stamp.Time) *writePlan {
 }
 
 // pretend gives the ith command, an expiry, the reply that it would get if it were made by itself.
-func (p *writePlan) pretend(i int, q *queued, stored *node.Result) {
+func (p *writePlan) pretend(i int, q *queued, stored *gateway.Result) {
 	key := string(q.changes[0].Key)
 	expires, pretended := p.expiring[key]
 	if !pretended {
@@ -335,7 +335,7 @@ func (p *writePlan) add(i int, q *queued, now stamp.Time) {
 		}
 		change.TTL = q.life.left(now)
 		if change.Delete || change.TTL < 0 || q.verb == delVerb {
-			change = node.Change{Key: change.Key, Delete: true}
+			change = gateway.Change{Key: change.Key, Delete: true}
 		}
 		if p.index != nil {
 			p.index[string(change.Key)] = len(p.changes)

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
-var errNoRegion = fmt.Errorf("%w the node has yet to join its region", node.ErrTryAgain)
+var errNoRegion = fmt.Errorf("%w the node has yet to join its region", gateway.ErrTryAgain)
 
 // wpRegion names this node's region, and that of the node at an address. A client whose
 // first server is down learns from it whether this one may answer plain commands instead.

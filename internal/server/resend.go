@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -20,7 +20,7 @@ var errUnconfirmed = errors.New(timeoutPrefix + " two replicas did not confirm t
 
 // noResend returns the reply to a write without a client's ID that failed with err.
 func noResend(err error) error {
-	if reason, ok := strings.CutPrefix(err.Error(), node.ErrTryAgain.Error()); ok {
+	if reason, ok := strings.CutPrefix(err.Error(), gateway.ErrTryAgain.Error()); ok {
 		return errors.New(timeoutPrefix + reason)
 	}
 	return err
@@ -44,7 +44,7 @@ func (cmd *command) writesPlainly() bool {
 
 // lacksID reports whether r is a write that would be another if it were sent again.
 func (r *request) lacksID() bool {
-	return slices.Contains([]node.Kind{node.Set, node.Del, node.Atomic, node.Expire}, r.Kind) && r.ID == stamp.Version{}
+	return slices.Contains([]gateway.Kind{gateway.Set, gateway.Del, gateway.Atomic, gateway.Expire}, r.Kind) && r.ID == stamp.Version{}
 }
 
 // mayStand reports whether r, which has ended, is such a write and may take effect.
@@ -52,13 +52,13 @@ func (r *request) mayStand() bool { return r.lacksID() && (r.Err == nil || r.May
 
 // outlivesRefusal is mayStand for a write that was not itself refused for good.
 func (r *request) outlivesRefusal() bool {
-	return r.mayStand() && (r.Err == nil || errors.Is(r.Err, node.ErrTryAgain))
+	return r.mayStand() && (r.Err == nil || errors.Is(r.Err, gateway.ErrTryAgain))
 }
 
 // refusalOf returns the reply to a step, given the first error of its requests. That of one
 // of a DEL's keys must not say of the others that nothing was written.
 func refusalOf(step []*request, refusal error) error {
-	if refusal == nil || errors.Is(refusal, node.ErrLost) || !slices.ContainsFunc(step, (*request).outlivesRefusal) {
+	if refusal == nil || errors.Is(refusal, gateway.ErrLost) || !slices.ContainsFunc(step, (*request).outlivesRefusal) {
 		return refusal
 	}
 	reason, _, _ := strings.Cut(refusal.Error(), "; nothing was")

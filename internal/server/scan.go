@@ -9,14 +9,14 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Commands over all the keys of the region that the user may read.
 
 func (c *plainSession) dbSize([][]byte) error {
-	return c.run(func(r *request) { c.out = resp.AppendInt(c.out, int64(r.Cursor)) }, plain(node.Count))
+	return c.run(func(r *request) { c.out = resp.AppendInt(c.out, int64(r.Cursor)) }, plain(gateway.Count))
 }
 
 // listing is a walk over the keys.
@@ -39,7 +39,7 @@ func (c *plainSession) list(l *listing) error {
 		}
 		l.reserved += more
 	}
-	r := plain(node.Scan)
+	r := plain(gateway.Scan)
 	r.Cursor, r.OwnReplica = l.cursor, c.ownReplicas
 	readable := c.user.Load().Read
 	var marked [][]byte
@@ -65,7 +65,7 @@ func (c *plainSession) list(l *listing) error {
 // listIfFound reads keys that have atomic writes open, and lists those with values.
 func (c *plainSession) listIfFound(l *listing, marked [][]byte) error {
 	for keys := range slices.Chunk(marked, maxHeldKeys) {
-		r := plain(node.Get, keys...)
+		r := plain(gateway.Get, keys...)
 		r.MaxValue, r.OwnReplica = 1, c.ownReplicas
 		if err := c.step(r); err != nil {
 			return err
@@ -118,11 +118,11 @@ func (c *plainSession) scan(args [][]byte) (err error) {
 	if !wanted {
 		l.cursor = 0 // every key is a string
 	}
-	for steps, shard := 1, node.ScanShard(l.cursor); wanted; steps++ {
+	for steps, shard := 1, gateway.ScanShard(l.cursor); wanted; steps++ {
 		if err := c.list(&l); err != nil {
 			return err
 		}
-		if c.ownReplicas && node.ScanShard(l.cursor) != shard {
+		if c.ownReplicas && gateway.ScanShard(l.cursor) != shard {
 			break // this node may not hold the next
 		}
 		wanted = l.cursor != 0 && int64(l.seen) < min(count, maxListed) && steps < maxScanSteps && len(l.text) < maxPageBytes

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -31,14 +31,14 @@ func ticketSum(body []byte, cluster uint32, key []byte) uint32 {
 }
 
 // ticketFor returns the text of the ticket that a load got.
-func ticketFor(op *node.Op) (text []byte) {
+func ticketFor(op *gateway.Op) (text []byte) {
 	if op.NeedsPrimary() {
 		text = append(text, '!')
 	}
 	return appendTicket(text, &op.Results[0].Ticket, op.Token.Cluster, op.Keys[0])
 }
 
-func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte {
+func appendTicket(dst []byte, t *gateway.Ticket, cluster uint32, key []byte) []byte {
 	b := binary.LittleEndian.AppendUint64([]byte{ticketFormat}, t.Miss.Version.Rand)
 	times := []stamp.Time{t.At, t.Miss.Version.Time, t.Miss.Through}
 	for log := range stamp.Log(stamp.MaxLogs) {
@@ -54,7 +54,7 @@ func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte
 	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, ticketSum(b, cluster, key)))
 }
 
-func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err error) {
+func parseTicket(text []byte, cluster uint32, key []byte) (t gateway.Ticket, err error) {
 	if bytes.ContainsAny(text, "@~") {
 		return t, errRowTime
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -29,15 +29,15 @@ type writeOrder struct {
 	// in order, and earlier covers the rest.
 	own     []stamp.Time
 	earlier stamp.Time
-	// arrivedBy is as in a node.Op, and dated says that it is of the input in hand.
+	// arrivedBy is as in a gateway.Op, and dated says that it is of the input in hand.
 	arrivedBy stamp.Time
 	dated     bool
 	// readAt is when its last read ended, by the same clock. Reading says that one with a token has begun since.
 	readAt  stamp.Time
 	reading bool
-	// beats and line are as in a node.Op.
+	// beats and line are as in a gateway.Op.
 	beats stamp.Time
-	line  node.Line
+	line  gateway.Line
 }
 
 // describeWait tells the node how a plain write may have waited.
@@ -46,7 +46,7 @@ func (c *plainSession) describeWait(r *request) {
 		return
 	}
 	if gap := c.arrival.gap; gap.to != 0 {
-		r.Gap = node.Gap{Ago: stamp.Span(c.server.uptime() - gap.from), After: gap.after, Before: gap.before}
+		r.Gap = gateway.Gap{Ago: stamp.Span(c.server.uptime() - gap.from), After: gap.after, Before: gap.before}
 	}
 	o := &c.order
 	r.Follows, r.Own, r.ArrivedBy = o.earlier, o.own, c.arrivedBy()
@@ -110,10 +110,10 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 
 // timedOut leaves out a write that was refused for another's write of its key.
 func (r *request) timedOut() bool {
-	return errors.Is(r.Err, node.ErrTryAgain) && !r.Yielded() && !r.Overtaken()
+	return errors.Is(r.Err, gateway.ErrTryAgain) && !r.Yielded() && !r.Overtaken()
 }
 
-func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != node.Outbid }
+func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != gateway.Outbid }
 
 // beginQueue precedes a piece of input, of so many bytes.
 func (c *plainSession) beginQueue(bytes int) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -89,8 +89,8 @@ func TestAPromptWriteOnABusyConnectionIsNotTakenForALateOne(t *testing.T) {
 	defer c.sock.Abort()
 	send := func() { testutil.Must(client.Write([]byte("GET k\nSET fare 399\n"))) }
 	lateAfter := func(reads time.Duration) bool {
-		c.noteStep([]*request{plain(node.Get, []byte("k"))}, reads)
-		write := plain(node.Set, []byte("fare"))
+		c.noteStep([]*request{plain(gateway.Get, []byte("k"))}, reads)
+		write := plain(gateway.Set, []byte("fare"))
 		c.describeWait(write)
 		return write.Queued != 0
 	}
@@ -135,7 +135,7 @@ func TestAConnectionsOwnWritesAmongSlowReadsAreNotRefused(t *testing.T) {
 func TestAnExpiryThatChangedNothingIsNoWriteOfTheConnections(t *testing.T) {
 	c := &plainSession{pipeline: new(pipeline)}
 	c.order.own, c.arrival.gap.before = []stamp.Time{7}, 7
-	c.noteStep([]*request{plain(node.Expire, []byte("absent"))}, 0)
+	c.noteStep([]*request{plain(gateway.Expire, []byte("absent"))}, 0)
 	if len(c.order.own) != 1 || c.arrival.gap.before != 7 {
 		t.Errorf("its writes are at %v, and the first after a pause at %v", c.order.own, c.arrival.gap.before)
 	}

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // ErrForgotten refuses rows that were read before the transfer began.
@@ -17,7 +17,7 @@ var ErrForgotten = errors.New("the cluster no longer has a record of every key t
 // for one key, that with the highest revision is kept, or else the first.
 func (l *Loader) Import(ctx context.Context, rows iter.Seq2[Row, error]) error {
 	err := l.spread(ctx, thatFit(rows), (&importer{Loader: l}).load)
-	if refusedWith(err, node.ErrForgotten) {
+	if refusedWith(err, gateway.ErrForgotten) {
 		return ErrForgotten
 	}
 	return err

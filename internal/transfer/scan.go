@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
@@ -29,7 +29,9 @@ type position struct {
 	cursor uint64
 }
 
-func startOf(shard int) position { return position{shard, node.ScanCursor(keyspace.Shard(shard), 0)} }
+func startOf(shard int) position {
+	return position{shard, gateway.ScanCursor(keyspace.Shard(shard), 0)}
+}
 
 func (p position) compare(o position) int {
 	return cmp.Or(cmp.Compare(p.shard, o.shard), cmp.Compare(p.cursor, o.cursor))
@@ -70,7 +72,7 @@ func (l *listing) step(ctx context.Context, shards shardRange, match string, giv
 	if err != nil {
 		return err
 	}
-	end := position{int(node.ScanShard(page.Cursor)), page.Cursor}
+	end := position{int(gateway.ScanShard(page.Cursor)), page.Cursor}
 	if page.Cursor == 0 {
 		end.shard = int(shards.last) + 1
 	}

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -115,7 +115,7 @@ type region struct {
 func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 	reply, err := r.do(ctx, append([]string{"WP.EXPORT"}, keys...)...)
 	const surelyFit = keyspace.MaxReadBytes / keyspace.MaxValueBytes
-	if refusedWith(err, node.ErrTooLarge) && len(keys) > surelyFit {
+	if refusedWith(err, gateway.ErrTooLarge) && len(keys) > surelyFit {
 		for some := range slices.Chunk(keys, max(len(keys)/8, surelyFit)) {
 			if err := r.dump(ctx, some, sink); err != nil {
 				return err

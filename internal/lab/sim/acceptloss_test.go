@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // lossyRetirement runs a story that can leave a shard without the dead region's last moments, and retires
@@ -30,7 +30,7 @@ func lossyRetirement(t *testing.T, sizes []int, adjust func(*plan), story func(*
 			return
 		}
 		waited.Store(true)
-		w.showsOrRefuses(survivors, resident, wrote, node.ErrTryAgain)
+		w.showsOrRefuses(survivors, resident, wrote, gateway.ErrTryAgain)
 		for range 20 { // the oracle judges what sessions that begin during the wait are shown
 			visitor := newSession()
 			for _, key := range w.Perm(len(w.keys)) {
@@ -41,7 +41,7 @@ func lossyRetirement(t *testing.T, sizes []int, adjust func(*plan), story func(*
 		w.control.away = false
 		w.mayLoseEveryWrite()
 		w.runFor(sealWithin)
-		w.showsOrRefuses(survivors, resident, wrote, node.ErrLost)
+		w.showsOrRefuses(survivors, resident, wrote, gateway.ErrLost)
 		for _, m := range survivors {
 			fresh, rewrote := w.writeAll(m)
 			w.shows(w.ask(&call{m: m, keys: []int{0, 1, 2, 3}, session: fresh}), rewrote...)
@@ -135,7 +135,7 @@ func TestAScopeThatWasPassedForLackOfRoomAwaitsTheOperator(t *testing.T) {
 		w.cutBetween(w.regions[2], w.regions[1])
 		w.set(w.regions[2][0], 0, newSession())
 		for range 200 {
-			w.regions[2][0].submit(&node.Op{Kind: node.Set, Keys: [][]byte{[]byte("busy")}, Value: fillerValue([]byte("busy")), Done: func(*node.Op) {}})
+			w.regions[2][0].submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{[]byte("busy")}, Value: fillerValue([]byte("busy")), Done: func(*gateway.Op) {}})
 			w.runFor(20 * ms)
 		}
 		w.severLastRegion()

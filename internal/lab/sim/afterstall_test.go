@@ -3,13 +3,13 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // afterAStall has a write of 399 wait 60 ms in a stall, behind a read. It begins once lateIn and then
 // justAfter have run, and the fare is returned with its error.
-func (w *world) afterAStall(op node.Op, lateIn, justAfter func()) (fare string, err error) {
+func (w *world) afterAStall(op gateway.Op, lateIn, justAfter func()) (fare string, err error) {
 	stalled := w.machines[0]
 	w.runFor(4 * second)
 	stalled.pause()
@@ -22,16 +22,16 @@ func (w *world) afterAStall(op node.Op, lateIn, justAfter func()) (fare string, 
 	op.Token.Now, op.BehindRead = stalled.present(), true
 	err = w.do(stalled, "fare", op).Err
 	w.runFor(100 * ms)
-	return string(w.must(w.machines[1], "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value), err
+	return string(w.must(w.machines[1], "fare", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Value), err
 }
 
 func TestAWriteThatWaitedInAStallUndoesNoneWithAVersionFromAfterIt(t *testing.T) {
-	later := node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte("455"), Done: func(*node.Op) {}}
-	for name, op := range map[string]node.Op{
-		"a set":         {Kind: node.Set, Plain: true},
-		"a delete":      {Kind: node.Del, Plain: true},
-		"an expiry":     {Kind: node.Expire, Plain: true, Deadline: 1},
-		"with no round": {Kind: node.Set, SideBySide: true},
+	later := gateway.Op{Kind: gateway.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte("455"), Done: func(*gateway.Op) {}}
+	for name, op := range map[string]gateway.Op{
+		"a set":         {Kind: gateway.Set, Plain: true},
+		"a delete":      {Kind: gateway.Del, Plain: true},
+		"an expiry":     {Kind: gateway.Expire, Plain: true, Deadline: 1},
+		"with no round": {Kind: gateway.Set, SideBySide: true},
 	} {
 		t.Run(name+", and one sent as it ends", func(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
@@ -57,7 +57,7 @@ func TestAWriteThatWaitedInAStallUndoesNoneWithAVersionFromAfterIt(t *testing.T)
 
 func TestWritesThatWaitedInOneStallDoNotRefuseEachOther(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
-		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true}
+		stalled, set := w.machines[0], gateway.Op{Kind: gateway.Set, Plain: true}
 		fare, err := w.afterAStall(set, func() {}, func() {
 			first := set
 			first.ArrivedBy, first.BehindRead = stalled.mono()-50*ms, true
@@ -73,17 +73,17 @@ func TestAWaitBehindReadsRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.runFor(4 * second)
-		w.must(m, "fare", node.Op{Kind: node.Set, ID: stamp.Version{Time: m.present() + 200*ms, Rand: 1}})
+		w.must(m, "fare", gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: m.present() + 200*ms, Rand: 1}})
 		w.runFor(second)
-		w.must(m, "fare", node.Op{Kind: node.Set, Plain: true, Queued: 900 * ms})
+		w.must(m, "fare", gateway.Op{Kind: gateway.Set, Plain: true, Queued: 900 * ms})
 	})
 }
 
 func TestAWriteThatWaitedInAStallUndoesNoChangeOfTTLFromJustAfterIt(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
-		w.must(w.machines[1], "fare", node.Op{Kind: node.Set, Value: []byte("455"), TTL: 60 * second})
-		persist := func() { w.must(w.machines[1], "fare", node.Op{Kind: node.Expire, Plain: true}) }
-		if fare, _ := w.afterAStall(node.Op{Kind: node.Expire, Plain: true, TTL: 50 * ms}, func() {}, persist); fare != "455" {
+		w.must(w.machines[1], "fare", gateway.Op{Kind: gateway.Set, Value: []byte("455"), TTL: 60 * second})
+		persist := func() { w.must(w.machines[1], "fare", gateway.Op{Kind: gateway.Expire, Plain: true}) }
+		if fare, _ := w.afterAStall(gateway.Op{Kind: gateway.Expire, Plain: true, TTL: 50 * ms}, func() {}, persist); fare != "455" {
 			w.failf("the fare is %q", fare)
 		}
 	})
@@ -91,16 +91,16 @@ func TestAWriteThatWaitedInAStallUndoesNoChangeOfTTLFromJustAfterIt(t *testing.T
 
 func TestOneOfTwoDeletesCountsAKeyThatWasSetInAStall(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
-		stalled, del := w.machines[0], node.Op{Kind: node.Del, Plain: true}
+		stalled, del := w.machines[0], gateway.Op{Kind: gateway.Del, Plain: true}
 		w.runFor(4 * second)
 		stalled.pause()
 		arrived := stalled.mono()
 		w.runFor(20 * ms)
 		first := w.must(w.machines[1], "fare", del)
 		stalled.resume()
-		set := w.do(stalled, "fare", node.Op{Kind: node.Set, Plain: true, ArrivedBy: arrived})
+		set := w.do(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true, ArrivedBy: arrived})
 		if set.Overtaken() {
-			set = w.must(stalled, "fare", node.Op{Kind: node.Set, Plain: true})
+			set = w.must(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true})
 		}
 		del.Token = set.Token
 		w.runFor(10 * ms)
@@ -116,16 +116,16 @@ func TestAnAbandonedWriteLandsEverywhereOrNowhere(t *testing.T) {
 		t.Run("beside a later one through "+name, func(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 				later := func() {
-					w.machines[through].submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{fareKey}, Value: []byte("455"), Done: func(*node.Op) {}})
+					w.machines[through].submit(&gateway.Op{Kind: gateway.Set, Plain: true, Keys: [][]byte{fareKey}, Value: []byte("455"), Done: func(*gateway.Op) {}})
 					w.runFor(ms / 10)
 				}
 				for range 10 {
-					fare, err := w.afterAStall(node.Op{Kind: node.Set, Plain: true}, func() {}, later)
+					fare, err := w.afterAStall(gateway.Op{Kind: gateway.Set, Plain: true}, func() {}, later)
 					if fare != "455" && (fare != "399" || err != nil) {
 						w.failf("the fare is %q, and the late write gave %v", fare, err)
 					}
 					for _, m := range w.machines {
-						if got := w.must(m, "fare", node.Op{Kind: node.Get}).Results[0].Value; string(got) != fare {
+						if got := w.must(m, "fare", gateway.Op{Kind: gateway.Get}).Results[0].Value; string(got) != fare {
 							w.failf("nodes give both %q and %q", fare, got)
 						}
 					}

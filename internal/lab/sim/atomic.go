@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // To the oracle, an atomic write is a write for each key, with the others in its past.
@@ -17,7 +17,7 @@ func (c *client) writeAtomically() bool {
 	if w.atomics == 0 || !w.percent(w.atomics) || len(w.writes)+4 > oracle.MaxWrites-finalWrites {
 		return false
 	}
-	op := node.Op{Kind: node.Atomic, Plain: w.percent(w.plain)}
+	op := gateway.Op{Kind: gateway.Atomic, Plain: w.percent(w.plain)}
 	c.chooseID(&op)
 	keys := w.ofOneScope(w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)])
 	if len(keys) == 0 {
@@ -28,13 +28,13 @@ func (c *client) writeAtomically() bool {
 }
 
 // issueAtomic is issue for an atomic write.
-func (w *world) issueAtomic(op node.Op, keys []int, at *machine, s session) *call {
+func (w *world) issueAtomic(op gateway.Op, keys []int, at *machine, s session) *call {
 	var parts []*write
 	var all oracle.Set
 	for _, key := range keys {
 		part := op
 		if w.keys[key].deletes && w.percent(40) {
-			part.Kind = node.Del
+			part.Kind = gateway.Del
 		} else if w.keys[key].ttls && w.percent(60) {
 			part.TTL = w.spread(2*ms, w.length)
 		}
@@ -66,8 +66,8 @@ func (c *call) fillIn() {
 	for i, wr := range c.write.parts() {
 		wr.visited |= c.regions()
 		wr.open++
-		if c.op.Kind == node.Atomic {
-			c.op.Changes = append(c.op.Changes, node.Change{Key: c.op.Keys[i], Value: c.m.w.valueOf(wr), TTL: wr.TTL, Delete: wr.Delete})
+		if c.op.Kind == gateway.Atomic {
+			c.op.Changes = append(c.op.Changes, gateway.Change{Key: c.op.Keys[i], Value: c.m.w.valueOf(wr), TTL: wr.TTL, Delete: wr.Delete})
 		} else {
 			c.op.Value = c.m.w.valueOf(wr)
 		}

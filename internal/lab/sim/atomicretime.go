@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -14,7 +14,7 @@ func (c *client) retimeAtomically(key int, deadline stamp.Time) {
 	w := c.w
 	number := w.history.Retime(key, deadline, &c.past)
 	retiming := w.history.Retimings[number]
-	read := &call{m: c.at, keys: []int{key}, session: c.session, op: node.Op{Plain: true, Outlines: true}}
+	read := &call{m: c.at, keys: []int{key}, session: c.session, op: gateway.Op{Plain: true, Outlines: true}}
 	adopt := c.await(func(*call) { c.rest() })
 	read.then = func(*call) {
 		retiming.Writes = len(w.writes)
@@ -27,7 +27,7 @@ func (c *client) retimeAtomically(key int, deadline stamp.Time) {
 			adopt(read)
 			return
 		}
-		write := &call{m: read.m, keys: read.keys, session: read.session, op: node.Op{Kind: node.Atomic, Plain: true, Changes: []node.Change{change}}}
+		write := &call{m: read.m, keys: read.keys, session: read.session, op: gateway.Op{Kind: gateway.Atomic, Plain: true, Changes: []gateway.Change{change}}}
 		write.then = func(*call) {
 			if write.op.Err == nil {
 				w.count("TTLs changed atomically")

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -13,13 +13,13 @@ import (
 var fareKey, holdKey = []byte("fare"), []byte("hold")
 
 // extension reads the hold, and returns the write that sets the fare and gives the hold a deadline.
-func (w *world) extension(m *machine, deadline stamp.Time) *node.Op {
-	read := w.await(m, &node.Op{Kind: node.Get, Plain: true, Outlines: true, Keys: [][]byte{holdKey}})
+func (w *world) extension(m *machine, deadline stamp.Time) *gateway.Op {
+	read := w.await(m, &gateway.Op{Kind: gateway.Get, Plain: true, Outlines: true, Keys: [][]byte{holdKey}})
 	if read.Err != nil || !read.Results[0].Found {
 		w.failf("the hold was not found: %v", read.Err)
 	}
 	change, _ := read.Results[0].Retimed(holdKey, 0, deadline)
-	return &node.Op{Kind: node.Atomic, Token: read.Token, Changes: []node.Change{{Key: fareKey, Value: []byte("455")}, change}}
+	return &gateway.Op{Kind: gateway.Atomic, Token: read.Token, Changes: []gateway.Change{{Key: fareKey, Value: []byte("455")}, change}}
 }
 
 func (w *world) anyOpenWrites() bool {
@@ -32,9 +32,9 @@ func (w *world) anyOpenWrites() bool {
 // The entry server is cut off as it acknowledges the write, or before its record can leave.
 // The hold's first TTL then runs out.
 func TestAnAtomicWriteThatChangesATTL(t *testing.T) {
-	write := func(kind node.Kind, value string) func(*world, *machine) {
+	write := func(kind gateway.Kind, value string) func(*world, *machine) {
 		return func(w *world, m *machine) {
-			w.await(m, &node.Op{Kind: kind, Plain: true, Keys: [][]byte{holdKey}, Value: []byte(value)})
+			w.await(m, &gateway.Op{Kind: kind, Plain: true, Keys: [][]byte{holdKey}, Value: []byte(value)})
 		}
 	}
 	for name, story := range map[string]struct {
@@ -45,17 +45,17 @@ func TestAnAtomicWriteThatChangesATTL(t *testing.T) {
 		"of a written value":       {hold: "12A"},
 		"of a filled value":        {filled: true, hold: "12A"},
 		"that is never committed":  {fails: true, hold: "12A"},
-		"after a delete it missed": {meanwhile: write(node.Del, "")},
-		"after a set it missed":    {meanwhile: write(node.Set, "14C"), hold: "14C"},
+		"after a delete it missed": {meanwhile: write(gateway.Del, "")},
+		"after a set it missed":    {meanwhile: write(gateway.Set, "14C"), hold: "14C"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
 				w.runFor(second)
 				m, far := w.machine(w.groups(0)[0][0].Holder.Node), w.machines[len(w.machines)-1]
-				entry, first := w.outsider(), &node.Op{Kind: node.Set, Keys: [][]byte{holdKey}, Value: []byte("12A"), TTL: 300 * ms}
+				entry, first := w.outsider(), &gateway.Op{Kind: gateway.Set, Keys: [][]byte{holdKey}, Value: []byte("12A"), TTL: 300 * ms}
 				if story.filled {
-					miss := w.await(m, &node.Op{Kind: node.Get, Keys: first.Keys, Load: new(wire.LoadOptions)})
-					first.Kind, first.Token, first.Ticket = node.Fill, miss.Token, miss.Results[0].Ticket
+					miss := w.await(m, &gateway.Op{Kind: gateway.Get, Keys: first.Keys, Load: new(wire.LoadOptions)})
+					first.Kind, first.Token, first.Ticket = gateway.Fill, miss.Token, miss.Results[0].Ticket
 				}
 				if story.fails {
 					first.TTL = 0
@@ -66,14 +66,14 @@ func TestAnAtomicWriteThatChangesATTL(t *testing.T) {
 				if story.meanwhile != nil {
 					story.meanwhile(w, m)
 				}
-				extend.Done = func(*node.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) }
+				extend.Done = func(*gateway.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) }
 				if story.fails {
 					extend.Done = nil
 					w.cutPipes(second, pipesBetween(w.machines, []*machine{entry})...)
 				}
 				w.await(entry, extend)
 				expect := func(at *machine, when string) {
-					read := w.await(at, &node.Op{Kind: node.Get, Plain: true, Keys: [][]byte{fareKey, holdKey}})
+					read := w.await(at, &gateway.Op{Kind: gateway.Get, Plain: true, Keys: [][]byte{fareKey, holdKey}})
 					fare, hold := read.Results[0], read.Results[1]
 					if extended := !story.fails && story.meanwhile == nil; read.Err != nil || fare.Found == story.fails ||
 						string(hold.Value) != story.hold || (hold.Expires == deadline) != extended {
@@ -98,7 +98,7 @@ func TestAnAtomicWriteThatChangesATTL(t *testing.T) {
 func TestAKeyTakesAnyNumberOfAtomicChangesOfItsTTL(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
-		w.await(m, &node.Op{Kind: node.Set, Keys: [][]byte{holdKey}, Value: []byte("12A")})
+		w.await(m, &gateway.Op{Kind: gateway.Set, Keys: [][]byte{holdKey}, Value: []byte("12A")})
 		for i := range mvcc.MaxMarks {
 			if err := w.await(m, w.extension(m, w.now+w.offset+100*second)).Err; err != nil {
 				w.failf("change %d: %v", i, err)

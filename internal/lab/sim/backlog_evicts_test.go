@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -20,13 +20,13 @@ func TestSlidingOneTTLEvictsNothingAndKeepsTheLimit(t *testing.T) {
 				m := w.machines[0]
 				for i := range int(w.memory) / 3 / size {
 					m.enter()
-					m.node.Submit(&node.Op{Kind: node.Set, Keys: numberedKey(i), Value: make([]byte, size), Done: func(*node.Op) {}})
+					m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: numberedKey(i), Value: make([]byte, size), Done: func(*gateway.Op) {}})
 					m.leave()
 					w.runFor(50 * ms)
 				}
 				w.runFor(500 * ms)
-				done, _ := w.flood(m, 16, func(int) node.Op {
-					return node.Op{Kind: node.Expire, Keys: numberedKey(0), TTL: 1000 * stamp.Second}
+				done, _ := w.flood(m, 16, func(int) gateway.Op {
+					return gateway.Op{Kind: gateway.Expire, Keys: numberedKey(0), TTL: 1000 * stamp.Second}
 				})
 				for _, m := range w.machines {
 					if evicted := m.node.Status().Counters.Evictions; evicted > 0 || done < 50 {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -38,7 +37,7 @@ func TestASyncGivesNoWriteThatTwoMachinesCanLose(t *testing.T) {
 		w.runFor(second)
 		m := w.machines[0]
 		defer w.cutBetween(w.machines[2:], w.machines)()
-		write := w.issue(node.Op{Kind: node.Set, ID: w.idAt(200 * ms)}, 0, m, newSession(), nil)
+		write := w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(200 * ms)}, 0, m, newSession(), nil)
 		w.send(write, 0)
 		w.runFor(ms)
 		sync := w.sync(m, newSession(), w.openStream(m))
@@ -61,7 +60,7 @@ func TestAFarSyncNeedsNoThirdRegionAndNoThirdReplica(t *testing.T) {
 			w.set(sender, key, newSession())
 			w.shows(w.get(receiver, key, w.synced(receiver, out)), len(w.writes)-1)
 		}
-		w.expect(node.ErrTryAgain, w.ask(w.syncAll(receiver, newSession())))
+		w.expect(gateway.ErrTryAgain, w.ask(w.syncAll(receiver, newSession())))
 		w.regions[1][2].resume()
 	})
 }
@@ -71,10 +70,10 @@ func TestAReceiverWritesAboveAllThatWasPinned(t *testing.T) {
 		w.runFor(second)
 		home, abroad := w.regions[0][0], w.regions[1][0]
 		out := w.openStream(home)
-		sender := w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(240 * ms)}, 0, abroad, newSession(), nil)).session
+		sender := w.made(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(240 * ms)}, 0, abroad, newSession(), nil)).session
 		w.runFor(30 * ms)
 		w.made(w.pin(home, sender, out))
-		later := w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(0)}, 0, home, w.synced(home, out), nil))
+		later := w.made(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 0, home, w.synced(home, out), nil))
 		w.shows(w.get(home, 0, later.session), later.write.number)
 	})
 }
@@ -91,7 +90,7 @@ func TestAMarkWhoseWriteWasDestroyedIsLost(t *testing.T) {
 				mend()
 				w.awaitReady()
 				w.runFor(2 * second)
-				w.expect(node.ErrLost, w.ask(w.sync(receiver, newSession(), out)))
+				w.expect(gateway.ErrLost, w.ask(w.sync(receiver, newSession(), out)))
 
 				out = w.openStream(sender)
 				w.set(sender, 0, newSession())
@@ -118,13 +117,13 @@ func TestAMarkWhoseWriteARestoreTookIsLost(t *testing.T) {
 		}
 		restart(func() { backUp(w.machines) })
 		out := w.openStream(w.machines[0])
-		(&handler{world: w}).do(&node.Op{Kind: node.Set, Value: []byte("late")}, nil)
+		(&handler{world: w}).do(&gateway.Op{Kind: gateway.Set, Value: []byte("late")}, nil)
 		restart(func() {
 			for _, m := range w.machines {
 				m.disk.batches = m.disk.backup
 			}
 		})
-		w.expect(node.ErrLost, w.ask(w.sync(w.machines[1], newSession(), out)))
+		w.expect(gateway.ErrLost, w.ask(w.sync(w.machines[1], newSession(), out)))
 		w.synced(w.machines[1], w.openStream(w.machines[0]))
 	})
 }
@@ -136,10 +135,10 @@ func TestOnlyACookiesMarkLapsesAndOnlyInAMinutesSilence(t *testing.T) {
 		cookie.mark.Cookie = true
 		mend := w.isolateRegion(1)
 		w.runFor(58 * second)
-		w.expect(node.ErrTryAgain, w.ask(w.sync(m, newSession(), cookie)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.sync(m, newSession(), cookie)))
 		w.runFor(3 * second)
 		w.synced(m, cookie)
-		w.expect(node.ErrTryAgain, w.ask(w.sync(m, newSession(), cookie, out)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.sync(m, newSession(), cookie, out)))
 
 		mend()
 		w.runFor(2 * second)
@@ -155,7 +154,7 @@ func TestAMarkOfARetiredRegionIsLostAndASyncOfAllSkipsIt(t *testing.T) {
 		w.set(w.regions[1][0], 0, newSession())
 		w.retireCleanly()
 		w.runFor(2 * second)
-		w.expect(node.ErrLost, w.ask(w.sync(m, newSession(), out)))
+		w.expect(gateway.ErrLost, w.ask(w.sync(m, newSession(), out)))
 		w.shows(w.get(m, 0, w.made(w.syncAll(m, newSession())).session), 0)
 	})
 }

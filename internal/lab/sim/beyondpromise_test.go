@@ -5,7 +5,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
 
@@ -38,7 +37,7 @@ func TestALossOfPowerToAWholeGroupTakesOnlyUnsyncedWritesAndTellsTheirSessions(t
 					return
 				}
 				w.shows(w.get(entry, fare, newSession()), oracle.Miss)
-				w.expect(node.ErrLost, w.get(entry, fare, last.session))
+				w.expect(gateway.ErrLost, w.get(entry, fare, last.session))
 			})
 		})
 	}
@@ -51,7 +50,7 @@ func TestTheKeysOfALostDecisionAreMissesUntilTheyAreWritten(t *testing.T) {
 		entry, deciding, other := w.machines[6], w.machines[:3], w.machines[3]
 		w.writeAll(entry)
 		w.runFor(second)
-		w.send(w.issueOf(node.Op{Kind: node.Atomic, ID: w.idAt(0)}, entry, newSession()), 0)
+		w.send(w.issueOf(gateway.Op{Kind: gateway.Atomic, ID: w.idAt(0)}, entry, newSession()), 0)
 		for other.node.Status().Replicas[0].Unsettled == 0 { // until its mark is stored, and its record is not
 			w.runFor(w.lan / 10)
 		}
@@ -85,7 +84,7 @@ func TestALossOfPowerEmptiesAShardInAnotherRegionOnlyAtTheOperatorsWord(t *testi
 		w.awaitReady()
 		w.runFor(2 * second)
 		w.shows(w.get(spared, 0, newSession()), oracle.Miss)
-		w.expect(node.ErrLost, w.get(spared, 0, older))
+		w.expect(gateway.ErrLost, w.get(spared, 0, older))
 	})
 }
 
@@ -125,22 +124,22 @@ func TestDeclaredSnapshotsOfDifferentMomentsEndTheSessionsOfLaterWrites(t *testi
 		w.awaitReady()
 		w.expectRefusals(w.machines, lost)
 		w.expectEverywhere(kept)
-		w.expect(node.ErrLost, w.get(w.machines[0], fare, lost.session))
+		w.expect(gateway.ErrLost, w.get(w.machines[0], fare, lost.session))
 	})
 }
 
 // expectOnlyShorterTTLsEnd has clocks leap by an hour.
 func (w *world) expectOnlyShorterTTLsEnd(leap func()) {
 	entry := w.machines[0]
-	w.must(entry, "shorter", node.Op{Kind: node.Set, Value: []byte("14C"), TTL: hour / 2})
-	w.must(entry, "longer", node.Op{Kind: node.Set, Value: []byte("14C"), TTL: 2 * hour})
-	w.must(entry, "lasting", node.Op{Kind: node.Set, Value: []byte("14C")})
+	w.must(entry, "shorter", gateway.Op{Kind: gateway.Set, Value: []byte("14C"), TTL: hour / 2})
+	w.must(entry, "longer", gateway.Op{Kind: gateway.Set, Value: []byte("14C"), TTL: 2 * hour})
+	w.must(entry, "lasting", gateway.Op{Kind: gateway.Set, Value: []byte("14C")})
 	w.runFor(second)
 	leap()
 	w.runFor(8 * second)
 	w.expectTime(hour)
 	for _, key := range []string{"shorter", "longer", "lasting"} {
-		if found := w.must(entry, key, node.Op{Kind: node.Get, Plain: true}).Results[0].Found; found == (key == "shorter") {
+		if found := w.must(entry, key, gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Found; found == (key == "shorter") {
 			w.failf("the %s key was found: %t", key, found)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
@@ -17,7 +17,7 @@ func lastRegionAbsent(p *plan) { slowCopies(p); p.lateRegion, p.length = true, 1
 // submitSet writes a key that the oracle knows nothing of.
 func (w *world) submitSet(m *machine, key [][]byte) {
 	m.enter()
-	m.node.Submit(&node.Op{Kind: node.Set, Keys: key, Value: []byte("x"), Done: func(*node.Op) {}})
+	m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: key, Value: []byte("x"), Done: func(*gateway.Op) {}})
 	m.leave()
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
@@ -47,7 +47,7 @@ func TestTwoFaultsAmidATakeoverCostOnlyTime(t *testing.T) {
 				w.runFor(second)
 				mend := w.beginTakeover(moved)
 				w.loseDiskWhileBusy(w.machines[wiped])
-				w.send(w.issue(node.Op{Kind: node.Set, ID: w.idAt(0)}, 2, holder, newSession(), nil), 0)
+				w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 2, holder, newSession(), nil), 0)
 				uncommitted := w.lastWrite()
 				w.runFor(second)
 				mend()

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -13,10 +13,10 @@ func (w *world) burst(m *machine, writes int, keysOf func(write int) [2][]byte) 
 	ended := 0
 	for i := range writes {
 		keys := keysOf(i)
-		m.submit(&node.Op{
-			Kind: node.Atomic, ID: stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()},
-			Changes: []node.Change{{Key: keys[0]}, {Key: keys[1]}},
-			Done: func(op *node.Op) {
+		m.submit(&gateway.Op{
+			Kind: gateway.Atomic, ID: stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()},
+			Changes: []gateway.Change{{Key: keys[0]}, {Key: keys[1]}},
+			Done: func(op *gateway.Op) {
 				if ended++; op.Err != nil {
 					w.failf("write %d of a burst was refused: %v", i, op.Err)
 				}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -13,18 +13,18 @@ import (
 // loadInTurn asks for the fare's lease. If it gets that, it fills the key after a while, with bytes of its own.
 func (w *world) loadInTurn(m *machine, takes stamp.Time, loads *int) {
 	loader := w.Uint64() | 1
-	ask := func(load *wire.LoadOptions, done func(*node.Op)) {
-		m.submit(&node.Op{Kind: node.Get, Keys: [][]byte{[]byte("fare")}, ReadsThrough: true, Load: load, Done: done})
+	ask := func(load *wire.LoadOptions, done func(*gateway.Op)) {
+		m.submit(&gateway.Op{Kind: gateway.Get, Keys: [][]byte{[]byte("fare")}, ReadsThrough: true, Load: load, Done: done})
 	}
-	ask(&wire.LoadOptions{Loader: loader}, func(miss *node.Op) {
+	ask(&wire.LoadOptions{Loader: loader}, func(miss *gateway.Op) {
 		if miss.Err != nil || miss.Results[0].Ticket.Miss == nil {
 			return
 		}
 		*loads++
 		for at := 150 * ms; at < takes; at += 150 * ms {
-			w.after(at, func() { ask(&wire.LoadOptions{Loader: loader, Renew: true}, func(*node.Op) {}) })
+			w.after(at, func() { ask(&wire.LoadOptions{Loader: loader, Renew: true}, func(*gateway.Op) {}) })
 		}
-		fill := &node.Op{Kind: node.Fill, Keys: miss.Keys, Value: fmt.Append(nil, loader), Token: miss.Token, Ticket: miss.Results[0].Ticket, Done: func(*node.Op) {}}
+		fill := &gateway.Op{Kind: gateway.Fill, Keys: miss.Keys, Value: fmt.Append(nil, loader), Token: miss.Token, Ticket: miss.Results[0].Ticket, Done: func(*gateway.Op) {}}
 		w.after(takes, func() { m.submit(fill) })
 	})
 }
@@ -47,7 +47,7 @@ func TestRacingFillsEndWithARowCached(t *testing.T) {
 				}
 				t.Log(loads, "loads")
 				for _, region := range w.regions {
-					if !w.must(region[0], "fare", node.Op{Kind: node.Get}).Results[0].Found || loads > 8 {
+					if !w.must(region[0], "fare", gateway.Op{Kind: gateway.Get}).Results[0].Found || loads > 8 {
 						w.failf("after %d loads, the fills have not ended with a row at %v", loads, region[0])
 					}
 				}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -94,7 +94,7 @@ func TestClocksSteppedWhileARegionIsDownAndCutOffMoveNoTime(t *testing.T) {
 					direct(t, Chaos, []int{3, 3}, farApart, func(w *world) {
 						east, west := w.regions[0][0], w.regions[1]
 						w.keys[1].ttls = true
-						held := w.ask(w.issue(node.Op{Kind: node.Set, TTL: hour}, 1, east, newSession(), nil)).session
+						held := w.ask(w.issue(gateway.Op{Kind: gateway.Set, TTL: hour}, 1, east, newSession(), nil)).session
 						w.runFor(second)
 						mend := w.isolateRegion(1)
 						stopAll(west)
@@ -130,7 +130,7 @@ func TestARebootedRegionWaitsToBeToldTheTime(t *testing.T) {
 			direct(t, Chaos, nodes, farApart, func(w *world) {
 				east, rebooted := w.regions[0], w.machines[3:]
 				w.keys[1].ttls = true
-				held := w.ask(w.issue(node.Op{Kind: node.Set, TTL: hour}, 1, east[0], newSession(), nil))
+				held := w.ask(w.issue(gateway.Op{Kind: gateway.Set, TTL: hour}, 1, east[0], newSession(), nil))
 				w.runFor(second)
 				mend := w.cutBetween(east, rebooted)
 				rebootAll(rebooted)
@@ -169,7 +169,7 @@ func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
 		w.awaitReady()
 		wrote := w.set(west[0], 0, newSession())
 		for range 30 {
-			w.expect(node.ErrTryAgain, w.get(east, 0, wrote))
+			w.expect(gateway.ErrTryAgain, w.get(east, 0, wrote))
 			w.runFor(50 * ms)
 		}
 		mend()
@@ -223,8 +223,8 @@ func TestAWriteThatHasExpiredOnArrivalGetsBADID(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.keys[0].ttls = true
-		op := node.Op{Kind: node.Set, TTL: 20 * second, ID: stamp.Version{Time: m.clock() - 30*second, Rand: 1}}
-		w.expect(node.ErrBadID, w.ask(w.issue(op, 0, m, newSession(), nil)))
+		op := gateway.Op{Kind: gateway.Set, TTL: 20 * second, ID: stamp.Version{Time: m.clock() - 30*second, Rand: 1}}
+		w.expect(gateway.ErrBadID, w.ask(w.issue(op, 0, m, newSession(), nil)))
 		op.TTL = 40 * second
 		w.expect(nil, w.ask(w.issue(op, 0, m, newSession(), nil)))
 	})
@@ -241,7 +241,7 @@ func TestEntriesRecoveredAfterALossOfPowerPutNoTokenAhead(t *testing.T) {
 			victim.cutPower(0)
 			victim.start()
 			w.awaitReady()
-			read := w.askWithin(promptly, &call{m: victim, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+			read := w.askWithin(promptly, &call{m: victim, keys: []int{0}, session: newSession(), op: gateway.Op{Plain: true}})
 			w.askWithin(promptly, &call{m: w.machines[0], keys: []int{1}, session: read})
 		}
 	})
@@ -250,7 +250,7 @@ func TestEntriesRecoveredAfterALossOfPowerPutNoTokenAhead(t *testing.T) {
 func TestAReadIsJudgedByItsEntryServersClockToo(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 		w.keys[0].ttls = true
-		wrote := w.ask(w.issue(node.Op{Kind: node.Set, TTL: 60 * second}, 0, w.machines[0], newSession(), nil)).session
+		wrote := w.ask(w.issue(gateway.Op{Kind: gateway.Set, TTL: 60 * second}, 0, w.machines[0], newSession(), nil)).session
 		w.runFor(100 * ms)
 		// Its monotonic clock leaps, and the replicas hear of that only with a ping.
 		entry := w.machines[3]

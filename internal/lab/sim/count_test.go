@@ -4,14 +4,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // await runs an Op that the oracle knows nothing of to its end.
-func (w *world) await(m *machine, op *node.Op) *node.Op {
+func (w *world) await(m *machine, op *gateway.Op) *gateway.Op {
 	ended, then := false, op.Done
-	op.Done = func(op *node.Op) {
+	op.Done = func(op *gateway.Op) {
 		if ended = true; then != nil {
 			then(op)
 		}
@@ -34,18 +34,18 @@ func TestListingsAndAnAtomicWriteThatIsLeftOpen(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 		w.runFor(second)
 		m, entry := w.machine(w.groups(0)[0][0].Holder.Node), w.outsider()
-		w.await(m, &node.Op{Kind: node.Set, Keys: [][]byte{[]byte("hold")}, Value: []byte("12A")})
+		w.await(m, &gateway.Op{Kind: gateway.Set, Keys: [][]byte{[]byte("hold")}, Value: []byte("12A")})
 		var mend func()
-		w.await(entry, &node.Op{
-			Kind: node.Atomic, ID: stamp.Version{Time: w.now + w.offset + 50*ms, Rand: 1},
-			Changes: []node.Change{{Key: []byte("fare"), Value: []byte("455")}, {Key: []byte("seat"), Value: []byte("12A")}, {Key: []byte("hold"), Delete: true}},
-			Done:    func(*node.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) },
+		w.await(entry, &gateway.Op{
+			Kind: gateway.Atomic, ID: stamp.Version{Time: w.now + w.offset + 50*ms, Rand: 1},
+			Changes: []gateway.Change{{Key: []byte("fare"), Value: []byte("455")}, {Key: []byte("seat"), Value: []byte("12A")}, {Key: []byte("hold"), Delete: true}},
+			Done:    func(*gateway.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) },
 		})
-		listed := w.await(m, &node.Op{Kind: node.Scan, Plain: true}).Results
-		if len(listed) != 3 || slices.ContainsFunc(listed, func(r node.Result) bool { return r.Found }) {
+		listed := w.await(m, &gateway.Op{Kind: gateway.Scan, Plain: true}).Results
+		if len(listed) != 3 || slices.ContainsFunc(listed, func(r gateway.Result) bool { return r.Found }) {
 			w.failf("a listing vouches for marked keys, or leaves them out: %v", listed)
 		}
-		if count := w.await(m, &node.Op{Kind: node.Count, Plain: true}); count.Err != nil || count.Cursor != 2 {
+		if count := w.await(m, &gateway.Op{Kind: gateway.Count, Plain: true}); count.Err != nil || count.Cursor != 2 {
 			w.failf("%d keys were counted: %v", count.Cursor, count.Err)
 		}
 		mend()

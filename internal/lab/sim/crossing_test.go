@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -26,7 +26,7 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 		hop := func(to *machine, within stamp.Time, want error) {
 			s := w.set(east[0], 0, newSession())
 			w.runFor(w.wan[0][1])
-			w.expectWithin(within, want, w.issue(node.Op{Kind: node.Set}, 1, to, s, nil))
+			w.expectWithin(within, want, w.issue(gateway.Op{Kind: gateway.Set}, 1, to, s, nil))
 		}
 		for _, m := range west {
 			hop(m, arrivesWithin(m), nil)
@@ -34,7 +34,7 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 		mend := w.isolateRegion(0)
 		for range 10 { // the third region's last news comes meanwhile
 			for _, m := range west {
-				hop(m, readWithin, node.ErrTryAgain)
+				hop(m, readWithin, gateway.ErrTryAgain)
 			}
 		}
 		mend()
@@ -47,7 +47,7 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 
 // A session that leaves at any moment of a cut can go on in one region or the other.
 func TestNoSessionIsStrandedByCrossingACut(t *testing.T) {
-	for name, kind := range map[string]node.Kind{"it reads first": node.Get, "it writes first": node.Set} {
+	for name, kind := range map[string]gateway.Kind{"it reads first": gateway.Get, "it writes first": gateway.Set} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 				east, west := w.regions[0][0], w.regions[1][0]
@@ -56,8 +56,8 @@ func TestNoSessionIsStrandedByCrossingACut(t *testing.T) {
 				var sessions []session
 				cross := func(left *call) {
 					first := &call{m: west, keys: []int{1}, session: left.session}
-					if kind == node.Set {
-						first = w.issue(node.Op{Kind: kind}, 2, west, left.session, nil)
+					if kind == gateway.Set {
+						first = w.issue(gateway.Op{Kind: kind}, 2, west, left.session, nil)
 					}
 					first.then = func(c *call) { sessions = append(sessions, c.session) }
 					w.send(first, w.wan[0][1])
@@ -67,7 +67,7 @@ func TestNoSessionIsStrandedByCrossingACut(t *testing.T) {
 					if i == 20 {
 						mend = w.isolateRegion(0)
 					}
-					leave := w.issue(node.Op{Kind: node.Set}, 0, east, newSession(), nil)
+					leave := w.issue(gateway.Op{Kind: gateway.Set}, 0, east, newSession(), nil)
 					leave.then = cross
 					w.send(leave, 0)
 					w.runFor(2 * ms)
@@ -95,10 +95,10 @@ func TestAnOutageEndsWithTheFirstAnswer(t *testing.T) {
 			m.pause()
 		}
 		w.runFor(2 * second)
-		w.expect(node.ErrTryAgain, w.get(entry, 0, newSession()))
+		w.expect(gateway.ErrTryAgain, w.get(entry, 0, newSession()))
 		w.send(&call{m: entry, keys: []int{0}, session: newSession(), then: func(*call) {}}, 0) // the trial
 		w.runFor(10 * ms)
-		w.expectWithin(ms, node.ErrTryAgain, &call{m: entry, keys: []int{0}, session: newSession()})
+		w.expectWithin(ms, gateway.ErrTryAgain, &call{m: entry, keys: []int{0}, session: newSession()})
 		for _, m := range out {
 			m.resume()
 		}
@@ -116,7 +116,7 @@ func TestAReadThatWaitsInVainIsNoOutage(t *testing.T) {
 			w.runFor(300*ms + i*3*ms)
 			now := entry.node.Status().Now
 			unknown := token.Token{Cluster: entry.view.Cluster, Now: now, Cut: stamp.Vector{5: now}}
-			w.expect(node.ErrTryAgain, w.ask(w.forgedCall(entry, &unknown, node.Get, 0)))
+			w.expect(gateway.ErrTryAgain, w.ask(w.forgedCall(entry, &unknown, gateway.Get, 0)))
 			var reads []*call
 			for range 5 {
 				w.runFor(ms)

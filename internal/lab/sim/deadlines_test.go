@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // Either round takes 60 ms, and a write may wait 88 ms for its replicas.
@@ -15,8 +15,8 @@ func TestAPlainWritesFirstRoundLeavesItsSecondTheWholeWait(t *testing.T) {
 		}
 		w.runFor(100 * ms)
 		w.keys[0].deletes = true
-		for _, kind := range []node.Kind{node.Set, node.Del} {
-			w.expect(nil, w.ask(w.issue(node.Op{Kind: kind, Plain: true}, 0, w.machines[3], newSession(), nil)))
+		for _, kind := range []gateway.Kind{gateway.Set, gateway.Del} {
+			w.expect(nil, w.ask(w.issue(gateway.Op{Kind: kind, Plain: true}, 0, w.machines[3], newSession(), nil)))
 		}
 	})
 }

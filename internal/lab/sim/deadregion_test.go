@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -19,14 +19,16 @@ func TestAScopesDeadRegionStallsNoOther(t *testing.T) {
 		w.awaitScopes()
 		w.runFor(second)
 		for i := range stamp.Time(40) {
-			w.after(i*5*ms, func() { w.send(w.issue(node.Op{Kind: node.Set}, int(i%2), w.regions[2][0], newSession(), nil), 0) })
+			w.after(i*5*ms, func() {
+				w.send(w.issue(gateway.Op{Kind: gateway.Set}, int(i%2), w.regions[2][0], newSession(), nil), 0)
+			})
 		}
 		w.runFor(200 * ms)
 		mend := w.isolateRegion(2)
 		for _, restarted := range east {
 			w.runFor(second)
 			local := w.get(pick(w.dice, east...), 1, w.get(pick(w.dice, east...), 3, newSession()).session).session
-			wrote := w.issue(node.Op{Kind: node.Set}, 2, east[0], local, nil)
+			wrote := w.issue(gateway.Op{Kind: gateway.Set}, 2, east[0], local, nil)
 			local = w.askWithin(promptly, wrote)
 			w.runFor(200 * ms)
 			w.expectShows(promptly, &call{m: west[0], keys: []int{2}, session: newSession()}, wrote)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -72,7 +72,7 @@ func TestADependentWriteShowsARestoreThoughItsShardWasNotHeard(t *testing.T) {
 				mend := fault(w)
 				backUp(east)
 				w.runFor(800 * ms)
-				w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, west[0], w.set(east[3], doomedKey, old), nil))
+				w.ask(w.issue(gateway.Op{Kind: gateway.Set}, sparedKey, west[0], w.set(east[3], doomedKey, old), nil))
 				mendAll := w.isolateRegion(0)
 				w.runFor(2 * second) // the links time out
 				w.restoreWhole(east)
@@ -116,8 +116,8 @@ func TestNoWriteDependsOnWhatOnlyACutOffRegionHas(t *testing.T) {
 		backUp(east)
 		w.runFor(2 * second)
 		lost := w.set(east[0], doomedKey, old)
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, west[0], lost, nil)))
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Del}, sparedKey, west[0], lost, nil)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, sparedKey, west[0], lost, nil)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Del}, sparedKey, west[0], lost, nil)))
 		w.restoreWhole(east)
 		startAll(east)
 		mend()
@@ -219,7 +219,7 @@ func TestTwoLostDisksWaitForEveryRegionAndThenForTheOperator(t *testing.T) {
 					return
 				}
 				w.expectValues(w.machines, wrote)
-				w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, east[0], lost, nil)))
+				w.expect(gateway.ErrLost, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, sparedKey, east[0], lost, nil)))
 			})
 		})
 	}

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -17,7 +17,7 @@ func TestAQuickerDetourMakesNoSoundRegionLookLate(t *testing.T) {
 		for range 20 {
 			s := w.set(w.regions[0][0], 0, newSession())
 			w.runFor(w.between(35*ms, 45*ms)) // so its past arrives just within the write's wait
-			w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: w.idAt(0)}, 1, w.regions[1][0], s, nil)))
+			w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 1, w.regions[1][0], s, nil)))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -81,7 +82,7 @@ func (w *world) get(m *machine, key int, s session) *call {
 
 // set makes a write that must succeed, and returns its session.
 func (w *world) set(m *machine, key int, s session) session {
-	c := w.ask(w.issue(node.Op{Kind: node.Set}, key, m, s, nil))
+	c := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, key, m, s, nil))
 	if c.op.Err != nil {
 		w.failf("refused: %v: %v", c, c.op.Err)
 	}
@@ -96,7 +97,7 @@ func (w *world) load(m *machine, keys int, every stamp.Time) {
 	m.whenRunning(func() {
 		m.enter()
 		key := fmt.Appendf(nil, "load:%d", w.IntN(keys))
-		m.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: key, Token: token.Token{}, Done: func(*node.Op) {}})
+		m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{key}, Value: key, Token: token.Token{}, Done: func(*gateway.Op) {}})
 		m.leave()
 	})
 	w.after(every, func() { w.load(m, keys, every) })

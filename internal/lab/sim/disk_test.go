@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -13,10 +13,10 @@ import (
 // setMany has m write keys of some length with one TTL, so many in each millisecond, until one is
 // refused. It returns how many were sent, and that error.
 func (w *world) setMany(m *machine, keys, keyBytes int, ttl stamp.Time, together int) (sent int, err error) {
-	done := func(op *node.Op) { err = errors.Join(err, op.Err) }
+	done := func(op *gateway.Op) { err = errors.Join(err, op.Err) }
 	for ; sent < keys && err == nil; sent++ {
 		key := fmt.Appendf(nil, "%0*d", keyBytes, sent)
-		m.submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, TTL: ttl, Done: done})
+		m.submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{key}, TTL: ttl, Done: done})
 		if sent%together == 0 {
 			w.runFor(ms)
 		}
@@ -30,11 +30,11 @@ func TestWritesAreRefusedOnceTombstonesFillTheirPartOfTheDisk(t *testing.T) {
 	err := playStory(0, Chaos, []int{3}, func(p *plan) { slowHeartbeat(p); p.memory = limit }, func(w *world) {
 		m := w.machines[0]
 		sent, err := w.setMany(m, bound/4/keyspace.MaxKeyBytes, keyspace.MaxKeyBytes, ms, 1)
-		if !errors.Is(err, node.ErrOOM) || sent*keyspace.MaxKeyBytes < bound/8 {
+		if !errors.Is(err, gateway.ErrOOM) || sent*keyspace.MaxKeyBytes < bound/8 {
 			w.failf("%d short-lived keys gave %v", sent, err)
 		}
 		w.runFor(64 * second)
-		if op := w.do(m, "fare", node.Op{Kind: node.Set}); op.Err != nil {
+		if op := w.do(m, "fare", gateway.Op{Kind: gateway.Set}); op.Err != nil {
 			w.failf("a minute later, a write gave %v", op.Err)
 		}
 	})
@@ -47,16 +47,16 @@ func TestANodeThatCompactsPacesWritersInEveryRegion(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		compacting, far := w.regions[0][1].node, w.regions[1][0]
 		compacting.PaceWriters(compacting.WrittenBytes() + 1000)
-		if op := w.do(far, "first", node.Op{Kind: node.Set, Value: make([]byte, 1000)}); op.Err != nil {
+		if op := w.do(far, "first", gateway.Op{Kind: gateway.Set, Value: make([]byte, 1000)}); op.Err != nil {
 			w.failf("a write within the mark gave %v", op.Err)
 		}
 		w.runFor(300 * ms)
-		if op := w.do(far, "second", node.Op{Kind: node.Set}); !errors.Is(op.Err, node.ErrBusy) {
+		if op := w.do(far, "second", gateway.Op{Kind: gateway.Set}); !errors.Is(op.Err, gateway.ErrBusy) {
 			w.failf("a write beyond the mark gave %v", op.Err)
 		}
 		compacting.PaceWriters(0)
 		w.runFor(300 * ms)
-		if op := w.do(far, "third", node.Op{Kind: node.Set}); op.Err != nil {
+		if op := w.do(far, "third", gateway.Op{Kind: gateway.Set}); op.Err != nil {
 			w.failf("a write after the compaction gave %v", op.Err)
 		}
 	})

@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Stories of sessions that leave a region as it dies, and write before its silence is noticed.
 
 // writeAtOnce has each session write a key in the same moment, and returns the writes that were taken.
-func (w *world) writeAtOnce(m *machine, key int, op node.Op, sessions []session) (taken []*call) {
+func (w *world) writeAtOnce(m *machine, key int, op gateway.Op, sessions []session) (taken []*call) {
 	open := len(sessions)
 	for _, s := range sessions {
 		if !op.Plain {
@@ -49,7 +49,7 @@ func TestAWriteTakenAsItsSessionsRegionDiesIsShownAndKept(t *testing.T) {
 					resident, _ := w.scopeBeyondOutsider()
 					early := w.set(w.regions[2][0], 1, newSession())
 					w.runFor(100 * ms)
-					taken := w.writeAtOnce(m, where.key, node.Op{Kind: node.Set, Plain: plain}, append(w.dieWhileWritten(), early))
+					taken := w.writeAtOnce(m, where.key, gateway.Op{Kind: gateway.Set, Plain: plain}, append(w.dieWhileWritten(), early))
 					if len(taken) == 0 {
 						w.failf("no session was served")
 					}
@@ -73,7 +73,7 @@ func TestNoWriteFollowsATimeThatOnlySomeShardsHave(t *testing.T) {
 		left := w.set(dying[3], 1, newSession())
 		var taken []*call
 		for _, m := range w.regions[0] {
-			taken = append(taken, w.writeAtOnce(m, 2, node.Op{Kind: node.Set}, []session{left})...)
+			taken = append(taken, w.writeAtOnce(m, 2, gateway.Op{Kind: gateway.Set}, []session{left})...)
 		}
 		w.outliveLastRegion(taken)
 	})
@@ -86,7 +86,7 @@ func TestAScopeThatWasPartedFromALostRegionKeepsItsValues(t *testing.T) {
 		resident, wrote := w.scopeBeyondOutsider()
 		w.cutBetween(w.regions[2], w.regions[1])
 		visitor := w.set(dying, 1, w.set(dying, 0, newSession()))
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 2, outsider, visitor, nil)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 2, outsider, visitor, nil)))
 		for _, m := range w.regions[0] {
 			m.stop(20 * ms)
 			w.after(50*ms, m.start)
@@ -110,7 +110,7 @@ func TestAVisitorOfAHealthyScopeIsNotRefused(t *testing.T) {
 		for _, m := range w.regions[0] {
 			for _, plain := range []bool{false, true} {
 				left := w.set(w.regions[2][0], 0, newSession())
-				taken := w.writeAtOnce(m, 2, node.Op{Kind: node.Set, Plain: plain}, []session{left})
+				taken := w.writeAtOnce(m, 2, gateway.Op{Kind: gateway.Set, Plain: plain}, []session{left})
 				if len(taken) == 0 || taken[0].op.TokenWait < readWithin {
 					w.failf("%v refused a visitor, or took its wait for a queue", m)
 				}
@@ -129,10 +129,10 @@ func TestACountHasAFarWrite(t *testing.T) {
 		m := w.regions[0][0]
 		w.set(m, 1, newSession())
 		w.runFor(second)
-		count := &node.Op{Kind: node.Count, Plain: true, Done: func(*node.Op) {}}
-		first := w.issue(node.Op{Kind: node.Set}, 1, m, newSession(), nil)
+		count := &gateway.Op{Kind: gateway.Count, Plain: true, Done: func(*gateway.Op) {}}
+		first := w.issue(gateway.Op{Kind: gateway.Set}, 1, m, newSession(), nil)
 		first.then = func(*call) {
-			far := w.issue(node.Op{Kind: node.Set}, 0, m, first.session, nil)
+			far := w.issue(gateway.Op{Kind: gateway.Set}, 0, m, first.session, nil)
 			far.then = func(*call) { w.after(1, func() { w.regions[1][0].submit(count) }) }
 			w.send(far, 0)
 		}

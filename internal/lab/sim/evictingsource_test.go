@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 const largeValues = 300
@@ -21,7 +21,7 @@ func (w *world) overfillFirstRegion() {
 		for j := range value {
 			value[j] = byte(w.IntN(256))
 		}
-		w.must(w.regions[1][0], string(numberedKey(i)[0]), node.Op{Kind: node.Set, Value: value})
+		w.must(w.regions[1][0], string(numberedKey(i)[0]), gateway.Op{Kind: gateway.Set, Value: value})
 		w.runFor(10 * ms)
 	}
 	w.runFor(2 * second)
@@ -38,7 +38,7 @@ func (w *world) expectLargeValues(machines []*machine) {
 			w.failf("%v has %d keys", m, keys)
 		}
 		for i := range largeValues {
-			if !w.must(m, string(numberedKey(i)[0]), node.Op{Kind: node.Get}).Results[0].Found {
+			if !w.must(m, string(numberedKey(i)[0]), gateway.Op{Kind: gateway.Get}).Results[0].Found {
 				w.failf("%v lacks value %d", m, i)
 			}
 		}

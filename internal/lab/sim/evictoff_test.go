@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 func TestAnExpiryReachesWhatWasEvictedOnceNothingEvicts(t *testing.T) {
@@ -30,12 +30,12 @@ func TestAnExpiryReachesWhatWasEvictedOnceNothingEvicts(t *testing.T) {
 				w.awaitReady()
 				w.runFor(2 * second)
 				for i := range largeValues / 10 {
-					w.must(w.machines[0], string(numberedKey(10 * i)[0]), node.Op{Kind: node.Expire, Plain: true, TTL: 100 * ms})
+					w.must(w.machines[0], string(numberedKey(10 * i)[0]), gateway.Op{Kind: gateway.Expire, Plain: true, TTL: 100 * ms})
 				}
 				w.runFor(2 * second)
 				for _, m := range w.machines {
 					for i := range largeValues / 10 {
-						if w.must(m, string(numberedKey(10 * i)[0]), node.Op{Kind: node.Get}).Results[0].Found {
+						if w.must(m, string(numberedKey(10 * i)[0]), gateway.Op{Kind: gateway.Get}).Results[0].Found {
 							w.failf("%v still has value %d", m, 10*i)
 						}
 					}

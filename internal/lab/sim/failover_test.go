@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // Stories of a region that dies while its scope is written. The first region is outside the
@@ -38,7 +38,7 @@ func TestAWriteAfterAFailoverIsRefusedOrShownAndKept(t *testing.T) {
 		w.runFor(200 * ms)
 		var taken []*call
 		for _, s := range sessions {
-			if c := w.ask(w.issue(node.Op{Kind: node.Set}, 2, outsider, s, nil)); c.op.Err == nil {
+			if c := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 2, outsider, s, nil)); c.op.Err == nil {
 				taken = append(taken, c)
 				w.runFor(100 * ms)
 				w.shows(w.get(outsider, 2, newSession()), c.write.number)
@@ -66,7 +66,7 @@ func TestAWriteAfterAFailoverWithinAScopeIsRefusedOrShown(t *testing.T) {
 		sessions := w.dieWhileWritten()
 		w.runFor(2 * second)
 		for _, s := range sessions {
-			if c := w.ask(w.issue(node.Op{Kind: node.Set}, 2, partner, s, nil)); c.op.Err == nil {
+			if c := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 2, partner, s, nil)); c.op.Err == nil {
 				w.runFor(300 * ms)
 				w.shows(w.get(partner, 2, newSession()), c.write.number)
 			}
@@ -80,8 +80,8 @@ func TestAWriteAfterAFailoverWithinAScopeIsRefusedOrShown(t *testing.T) {
 func (w *world) writeScopeAtomically(writes int) {
 	for i := range writes {
 		key := func(name string) []byte { return fmt.Appendf(nil, "%s%s%d", w.keys[0].prefix(), name, i) }
-		changes := []node.Change{{Key: key("a"), Value: []byte("two seats")}, {Key: key("b"), Value: []byte("2")}}
-		w.regions[1][i%3].submit(&node.Op{Kind: node.Atomic, Plain: true, Changes: changes, Done: func(*node.Op) {}})
+		changes := []gateway.Change{{Key: key("a"), Value: []byte("two seats")}, {Key: key("b"), Value: []byte("2")}}
+		w.regions[1][i%3].submit(&gateway.Op{Kind: gateway.Atomic, Plain: true, Changes: changes, Done: func(*gateway.Op) {}})
 		w.runFor(2 * ms)
 	}
 }

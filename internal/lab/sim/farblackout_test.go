@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -17,11 +17,11 @@ func TestPlainReadsOutlastAnotherRegionsLossOfPower(t *testing.T) {
 			keys = append(keys, fmt.Appendf(nil, "chain:%d", i))
 		}
 		done := false
-		var keep func(region int, t token.Token, next func() node.Op)
-		keep = func(region int, t token.Token, next func() node.Op) {
+		var keep func(region int, t token.Token, next func() gateway.Op)
+		keep = func(region int, t token.Token, next func() gateway.Op) {
 			op, m := next(), pick(w.dice, w.regions[region]...)
 			op.Token = t
-			op.Done = func(*node.Op) {
+			op.Done = func(*gateway.Op) {
 				w.after(w.between(ms, 5*ms), func() {
 					if op.Err == nil {
 						t = op.Token
@@ -35,15 +35,15 @@ func TestPlainReadsOutlastAnotherRegionsLossOfPower(t *testing.T) {
 				m.submit(&op)
 			}
 		}
-		write := func() node.Op {
+		write := func() gateway.Op {
 			if p := w.Perm(len(keys)); w.percent(25) {
-				return node.Op{Kind: node.Atomic, ID: w.idAt(0), Changes: []node.Change{{Key: keys[p[0]], Value: keys[0]}, {Key: keys[p[1]], Value: keys[0]}}}
+				return gateway.Op{Kind: gateway.Atomic, ID: w.idAt(0), Changes: []gateway.Change{{Key: keys[p[0]], Value: keys[0]}, {Key: keys[p[1]], Value: keys[0]}}}
 			}
-			return node.Op{Kind: node.Set, ID: w.idAt(0), Keys: [][]byte{pick(w.dice, keys...)}}
+			return gateway.Op{Kind: gateway.Set, ID: w.idAt(0), Keys: [][]byte{pick(w.dice, keys...)}}
 		}
 		keep(2, token.Token{}, write)
 		for range 2 {
-			keep(0, token.Token{}, func() node.Op { return node.Op{Plain: true, Keys: keys} })
+			keep(0, token.Token{}, func() gateway.Op { return gateway.Op{Plain: true, Keys: keys} })
 		}
 		w.runFor(w.between(300*ms, 600*ms))
 		for _, m := range w.regions[2] {

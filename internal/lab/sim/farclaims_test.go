@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -19,11 +19,11 @@ func TestAClaimedTimeHarmsNoFarSnapshot(t *testing.T) {
 		w.runFor(500 * ms)
 		claim := token.Token{Cluster: near.view.Cluster, Now: near.clock(), Visited: 3}
 		claim.Cut[1] = claim.Now
-		write := w.made(w.forgedCall(near, &claim, node.Set, 0))
+		write := w.made(w.forgedCall(near, &claim, gateway.Set, 0))
 		startAll(far)
 		var readers []*call
 		for range 1000 {
-			c := &call{m: pick(w.dice, far...), keys: []int{0}, op: node.Op{Kind: node.View}, session: newSession()}
+			c := &call{m: pick(w.dice, far...), keys: []int{0}, op: gateway.Op{Kind: gateway.View}, session: newSession()}
 			readers = append(readers, c)
 			w.send(c, 0)
 			w.runFor(ms)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -22,13 +22,13 @@ func TestAFarSnapshotUnderAtomicWritesEndsOverTheLongestLink(t *testing.T) {
 			hot = append(hot, key)
 			for i := range stamp.Time(1000) {
 				w.after(i*2*ms, func() {
-					changes := []node.Change{{Key: fmt.Append(nil, prefix, "other", i), Value: key}, {Key: key, Value: key}}
-					w.regions[r][0].submit(&node.Op{Kind: node.Atomic, Changes: changes, Done: func(*node.Op) {}})
+					changes := []gateway.Change{{Key: fmt.Append(nil, prefix, "other", i), Value: key}, {Key: key, Value: key}}
+					w.regions[r][0].submit(&gateway.Op{Kind: gateway.Atomic, Changes: changes, Done: func(*gateway.Op) {}})
 				})
 			}
 		}
 		w.runFor(w.between(300*ms, 400*ms))
-		read := w.await(w.regions[0][1], &node.Op{Kind: node.Get, Keys: slices.Clone(hot)})
+		read := w.await(w.regions[0][1], &gateway.Op{Kind: gateway.Get, Keys: slices.Clone(hot)})
 		if read.Err != nil || !read.Results[0].Found {
 			w.failf("the snapshot gave %v and %+v", read.Err, read.Results)
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -16,15 +16,15 @@ func (w *world) idAt(lead stamp.Time) stamp.Version {
 }
 
 // issueOf is issue for a Set of key 0, or an Atomic of keys 0 and 1.
-func (w *world) issueOf(op node.Op, at *machine, s session) *call {
-	if op.Kind == node.Atomic {
+func (w *world) issueOf(op gateway.Op, at *machine, s session) *call {
+	if op.Kind == gateway.Atomic {
 		return w.issueAtomic(op, []int{0, 1}, at, s)
 	}
 	return w.issue(op, 0, at, s, nil)
 }
 
-func forSetAndAtomic(t *testing.T, nodes []int, script func(*world, node.Kind)) {
-	for name, kind := range map[string]node.Kind{"set": node.Set, "atomic": node.Atomic} {
+func forSetAndAtomic(t *testing.T, nodes []int, script func(*world, gateway.Kind)) {
+	for name, kind := range map[string]gateway.Kind{"set": gateway.Set, "atomic": gateway.Atomic} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, nodes, asItIs, func(w *world) {
 				w.runFor(second)
@@ -35,14 +35,14 @@ func forSetAndAtomic(t *testing.T, nodes []int, script func(*world, node.Kind)) 
 }
 
 func TestALateCopyAfterAFallbackIsTheSameWrite(t *testing.T) {
-	forSetAndAtomic(t, []int{3}, func(w *world, kind node.Kind) {
+	forSetAndAtomic(t, []int{3}, func(w *world, kind gateway.Kind) {
 		m := w.machines[0]
 		s := w.set(m, 2, newSession())
 		w.fallBack(&s)
-		first := w.issueOf(node.Op{Kind: kind, ID: w.idAt(0)}, m, s)
+		first := w.issueOf(gateway.Op{Kind: kind, ID: w.idAt(0)}, m, s)
 		late := *first
 		w.expect(nil, w.ask(first))
-		later := w.ask(w.issue(node.Op{Kind: node.Set}, 0, m, first.session, nil))
+		later := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, m, first.session, nil))
 		w.runFor(50 * ms)
 		w.expect(nil, w.ask(&late))
 		w.runFor(200 * ms)
@@ -56,7 +56,7 @@ func (w *world) leaveUnapplied() (write *call, holder *machine, mend func()) {
 	w.runFor(second)
 	entry := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.holds(0) })
 	w.get(entry[0], 0, newSession()) // opens its links
-	write = w.issueOf(node.Op{Kind: node.Atomic, ID: w.idAt(0)}, entry[0], newSession())
+	write = w.issueOf(gateway.Op{Kind: gateway.Atomic, ID: w.idAt(0)}, entry[0], newSession())
 	// It is answered in the step that sends its values, which the cut then holds.
 	write.then = func(*call) { mend = w.cutBetween(entry, w.machines) }
 	w.send(write, 0)
@@ -66,7 +66,7 @@ func (w *world) leaveUnapplied() (write *call, holder *machine, mend func()) {
 
 // expire returns a call that gives key 0 a deadline, which the oracle has been told of.
 func (w *world) expire(m *machine, s session, maxValue int) *call {
-	op := node.Op{Kind: node.Expire, Plain: true, Deadline: w.now + w.offset + hour, MaxValue: maxValue}
+	op := gateway.Op{Kind: gateway.Expire, Plain: true, Deadline: w.now + w.offset + hour, MaxValue: maxValue}
 	w.history.Retime(0, op.Deadline, &s.past)
 	return &call{m: m, keys: []int{0}, session: s, op: op}
 }
@@ -78,7 +78,7 @@ func TestAnExpireDoesNotWaitForAnAtomicWriteToBeFinished(t *testing.T) {
 				write, m, mend := w.leaveUnapplied()
 				defer mend()
 				change, answered := w.expire(m, write.session, maxValue).op, false
-				change.Keys, change.Done = [][]byte{w.keys[0].name}, func(*node.Op) { answered = true }
+				change.Keys, change.Done = [][]byte{w.keys[0].name}, func(*gateway.Op) { answered = true }
 				m.enter()
 				m.node.Submit(&change)
 				m.leave()
@@ -101,7 +101,7 @@ func TestAnExpireThatReadsAgainTouchesNoLaterValue(t *testing.T) {
 		change := w.expire(m, write.session, 0)
 		w.send(change, 0)
 		w.runUntil(w.now+second, func() bool { return len(change.op.Results) > 0 && change.op.Results[0].Found })
-		later := w.ask(w.issue(node.Op{Kind: node.Set}, 0, m, write.session, nil))
+		later := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, m, write.session, nil))
 		w.runFor(200 * ms)
 		w.expect(nil, change)
 		read := w.get(m, 0, later.session)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -116,10 +117,10 @@ func TestWritersAreHeldToTheSlowestRegion(t *testing.T) {
 			}
 			m.enter()
 			key := fmt.Appendf(nil, "flood:%d", w.IntN(1e6))
-			m.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: key, Done: func(op *node.Op) {
+			m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{key}, Value: key, Done: func(op *gateway.Op) {
 				if op.Err == nil {
 					written++
-				} else if !errors.Is(op.Err, node.ErrBusy) {
+				} else if !errors.Is(op.Err, gateway.ErrBusy) {
 					w.failf("a write got %v", op.Err)
 				}
 				w.after(2*ms, write)
@@ -193,7 +194,7 @@ func TestALargeBacklogIsSharedByThePlanes(t *testing.T) {
 				for i := range 3000 {
 					m.enter()
 					key := fmt.Appendf(nil, "missed:%d", i)
-					m.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: key, Done: func(*node.Op) {}})
+					m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{key}, Value: key, Done: func(*gateway.Op) {}})
 					m.leave()
 					w.runFor(ms)
 				}

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -26,7 +26,7 @@ func (w *world) startForger() {
 		w.after(w.between(0, w.length), func() {
 			if m := pick(w.dice, w.machines...); w.mayWrite() && m.running() && m.clock() != 0 {
 				t := w.forgeToken(m)
-				w.send(w.forgedCall(m, &t, pick(w.dice, node.Set, node.Set, node.Get), w.IntN(len(w.keys))), 0)
+				w.send(w.forgedCall(m, &t, pick(w.dice, gateway.Set, gateway.Set, gateway.Get), w.IntN(len(w.keys))), 0)
 			}
 		})
 	}
@@ -58,14 +58,14 @@ func (w *world) forgeToken(m *machine) token.Token {
 
 // forgedCall returns a call with a forged token. Its past is empty, since it has seen
 // nothing, but its write may be hidden like that of a session from any region.
-func (w *world) forgedCall(m *machine, t *token.Token, kind node.Kind, key int) *call {
+func (w *world) forgedCall(m *machine, t *token.Token, kind gateway.Kind, key int) *call {
 	w.count("forged tokens")
 	w.highest = max(w.highest, t.Now)
 	s := session{token: t.String(), visited: allRegions, began: w.now}
 	s.past.Regions = allRegions
 	c := &call{m: m, keys: []int{key}, session: s}
-	if kind != node.Get {
-		c = w.issue(node.Op{Kind: kind}, key, m, s, nil)
+	if kind != gateway.Get {
+		c = w.issue(gateway.Op{Kind: kind}, key, m, s, nil)
 	}
 	c.repeat = true // and so may be refused
 	return c

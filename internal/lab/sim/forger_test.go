@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -37,14 +37,14 @@ func (w *world) expectUnharmed() session {
 	for i := range 8 {
 		m, key := pick(w.dice, w.regions[0]...), i%len(w.keys)
 		if i < 4 {
-			s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s, op: node.Op{Plain: true}})
+			s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s, op: gateway.Op{Plain: true}})
 		}
 		s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s})
 		if i == 2 {
 			s = w.fillPromptly(m, 2, s)
 		}
 		if i%2 == 1 {
-			s = w.askWithin(promptly, w.issue(node.Op{Kind: node.Set}, key, pick(w.dice, w.regions[0]...), s, nil))
+			s = w.askWithin(promptly, w.issue(gateway.Op{Kind: gateway.Set}, key, pick(w.dice, w.regions[0]...), s, nil))
 		}
 	}
 	return s
@@ -52,11 +52,11 @@ func (w *world) expectUnharmed() session {
 
 // fillPromptly has a session delete a key, miss it and fill it.
 func (w *world) fillPromptly(m *machine, key int, s session) session {
-	deleted := w.askWithin(promptly, w.issue(node.Op{Kind: node.Del}, key, m, s, nil))
+	deleted := w.askWithin(promptly, w.issue(gateway.Op{Kind: gateway.Del}, key, m, s, nil))
 	miss := &call{m: m, keys: []int{key}, session: deleted}
 	w.finalCall(miss)
 	missed := w.moment()
-	return w.askWithin(promptly, w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, key, m, miss.session, &missed))
+	return w.askWithin(promptly, w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, key, m, miss.session, &missed))
 }
 
 // forgery is what a fuzzer chooses. Times are in microseconds from the node's clock.
@@ -86,9 +86,9 @@ func (f *forgery) play(w *world) {
 		if t.Cut[r] = at(f.cut); f.recent != 0 {
 			t.Wrote(token.Write{Safe: at(f.recent), Region: r, Replica: f.region >> 6})
 		}
-		kind := node.Get
+		kind := gateway.Get
 		if f.write {
-			kind = node.Set
+			kind = gateway.Set
 		}
 		c := w.forgedCall(m, &t, kind, key)
 		if f.write && f.id != 0 {
@@ -142,14 +142,14 @@ func TestUncoverableReadsLeaveSlotsForOthers(t *testing.T) {
 		forged := token.Token{Cluster: m.view.Cluster, Now: m.clock(), Cut: stamp.Vector{1: m.clock()}}
 		m.enter()
 		for range 1 << 16 {
-			m.node.Submit(&node.Op{Keys: [][]byte{[]byte("k")}, Token: forged, Done: func(op *node.Op) {
-				if !errors.Is(op.Err, node.ErrTryAgain) {
+			m.node.Submit(&gateway.Op{Keys: [][]byte{[]byte("k")}, Token: forged, Done: func(op *gateway.Op) {
+				if !errors.Is(op.Err, gateway.ErrTryAgain) {
 					w.failf("a read that cannot be covered gave %v", op.Err)
 				}
 			}})
 		}
 		m.leave()
-		w.askWithin(promptly, &call{m: m, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+		w.askWithin(promptly, &call{m: m, keys: []int{0}, session: newSession(), op: gateway.Op{Plain: true}})
 		w.runFor(readWithin)
 	})
 }
@@ -159,12 +159,14 @@ func TestHonestWritesAreNotHeld(t *testing.T) {
 	direct(t, Chaos, []int{6, 6}, func(p *plan) { p.shards = 2 }, func(w *world) {
 		w.awaitSpread(w.now + second)
 		var entry *machine
-		write := func(key int, s session) { w.askWithin(5*ms, w.issue(node.Op{Kind: node.Set}, key, entry, s, nil)) }
+		write := func(key int, s session) {
+			w.askWithin(5*ms, w.issue(gateway.Op{Kind: gateway.Set}, key, entry, s, nil))
+		}
 		for i := range 20 {
 			entry = pick(w.dice, w.regions[0]...)
 			moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
 			moved = w.askWithin(readWithin, &call{m: entry, keys: []int{3}, session: moved})
-			write(2, w.askWithin(cutWithin, w.issue(node.Op{Kind: node.Set}, 1, entry, moved, nil)))
+			write(2, w.askWithin(cutWithin, w.issue(gateway.Op{Kind: gateway.Set}, 1, entry, moved, nil)))
 			entry = pick(w.dice, w.regions[0]...)
 			// This one stays in its region, and reads the other's write as soon as it shows.
 			read := &call{m: pick(w.dice, w.regions[0]...), keys: []int{0}, session: newSession()}
@@ -188,9 +190,9 @@ func TestAFillCarriesTheLeadOfItsPast(t *testing.T) {
 				missed := w.moment()
 				ahead := stamp.Version{Time: m.clock() + 245*ms, Rand: 1}
 				w.highest = ahead.Time
-				w.askWithin(promptly, w.issue(node.Op{Kind: node.Set, ID: ahead}, 0, m, newSession(), nil))
-				filler := w.askWithin(promptly, &call{m: m, keys: []int{0}, session: miss.session, op: node.Op{Plain: true}})
-				fill := w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 1, m, filler, &missed)
+				w.askWithin(promptly, w.issue(gateway.Op{Kind: gateway.Set, ID: ahead}, 0, m, newSession(), nil))
+				filler := w.askWithin(promptly, &call{m: m, keys: []int{0}, session: miss.session, op: gateway.Op{Plain: true}})
+				fill := w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, 1, m, filler, &missed)
 				w.askWithin(promptly, fill)
 				w.runFor(age)
 				read := w.get(w.machines[1], 1, newSession())
@@ -198,7 +200,7 @@ func TestAFillCarriesTheLeadOfItsPast(t *testing.T) {
 					w.failf("%v missed the fill", read)
 				}
 				// This write follows the one that leads, and so must beat it.
-				later := w.issue(node.Op{Kind: node.Set}, 0, m, read.session, nil)
+				later := w.issue(gateway.Op{Kind: gateway.Set}, 0, m, read.session, nil)
 				if got := w.get(m, 0, w.askWithin(promptly, later)).got[0]; got != later.write.number {
 					w.failf("w%d lost to w%d, which is in its past", later.write.number, got)
 				}
@@ -214,9 +216,9 @@ func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
 				w.awaitSpread(w.now + second)
 				for i := range 40 {
 					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
-					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
+					wrote := w.issue(gateway.Op{Kind: gateway.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
 					w.askWithin(promptly+2*nodeview.IdleBeat, wrote) // it waits for its past
-					read := &call{m: pick(w.dice, w.regions[0]...), keys: wrote.keys, session: newSession(), op: node.Op{Plain: true}}
+					read := &call{m: pick(w.dice, w.regions[0]...), keys: wrote.keys, session: newSession(), op: gateway.Op{Plain: true}}
 					if w.askWithin(5*ms, read); read.got[0] != wrote.write.number {
 						w.failf("%v missed w%d", read, wrote.write.number)
 					}

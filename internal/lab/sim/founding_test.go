@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
@@ -32,7 +32,7 @@ func TestAStaleMapThatSaysFoundingStartsNoSecondGroup(t *testing.T) {
 				for range 15 {
 					w.runFor(200 * ms)
 					w.get(pick(w.dice, former...), 0, wrote)
-					w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, pick(w.dice, former...), newSession(), nil)))
+					w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, pick(w.dice, former...), newSession(), nil)))
 				}
 			})
 		})
@@ -55,7 +55,7 @@ func TestRestoredFoundersStartNoSecondGroup(t *testing.T) {
 			m.start()
 		}
 		w.runFor(3 * second)
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, former[0], newSession(), nil)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, former[0], newSession(), nil)))
 	})
 }
 

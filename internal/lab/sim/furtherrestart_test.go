@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -22,7 +22,7 @@ func TestASessionOfALostHistoryStaysLostThroughFurtherRestarts(t *testing.T) {
 	for name, op := range map[string]func(*world, session) *call{
 		"a read": func(w *world, s session) *call { return w.get(w.machines[0], fare, s) },
 		"a write": func(w *world, s session) *call {
-			return w.ask(w.issue(node.Op{Kind: node.Set}, hold, w.machines[3], s, nil))
+			return w.ask(w.issue(gateway.Op{Kind: gateway.Set}, hold, w.machines[3], s, nil))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,10 +36,10 @@ func TestASessionOfALostHistoryStaysLostThroughFurtherRestarts(t *testing.T) {
 					read := w.get(w.machines[3], hold, lost)
 					w.expect(nil, read)
 					lost = read.session
-					w.expect(node.ErrLost, op(w, lost))
+					w.expect(gateway.ErrLost, op(w, lost))
 					w.restartInFull()
 				}
-				w.expect(node.ErrLost, op(w, lost))
+				w.expect(gateway.ErrLost, op(w, lost))
 				w.expect(nil, op(w, newSession()))
 			})
 		})
@@ -54,7 +54,7 @@ func TestAMergeHidesNoLostHistory(t *testing.T) {
 		later := w.setSoon(w.machines[0], hold).session
 		w.restartInFull()
 		later = w.set(w.machines[0], hold, later)
-		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
+		w.expect(gateway.ErrLost, w.get(w.machines[0], cancelled, lost))
 
 		var both token.Set
 		for _, s := range []session{lost, later} {
@@ -68,6 +68,6 @@ func TestAMergeHidesNoLostHistory(t *testing.T) {
 			w.failf("%d tokens stay joined to the merge", len(checked))
 		}
 		lost.token = checked[0].String()
-		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
+		w.expect(gateway.ErrLost, w.get(w.machines[0], cancelled, lost))
 	})
 }

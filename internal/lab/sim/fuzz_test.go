@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -163,8 +163,8 @@ func TestASealBehindTheHorizonHangsNoSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	m.leave()
-	var answer *node.Op
-	m.submit(&node.Op{Kind: node.Get, Keys: [][]byte{[]byte("fare"), []byte("hold")}, Done: func(op *node.Op) { answer = op }})
+	var answer *gateway.Op
+	m.submit(&gateway.Op{Kind: gateway.Get, Keys: [][]byte{[]byte("fare"), []byte("hold")}, Done: func(op *gateway.Op) { answer = op }})
 	w.runFor(readWithin)
 	if answer == nil || answer.Err != nil {
 		t.Errorf("the read got %+v", answer)

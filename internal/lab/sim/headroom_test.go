@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // flood keeps so many Ops in flight at m, while each node in turn is held up. No node
 // may pass its limit. It returns how many Ops succeeded, and how many did not.
-func (w *world) flood(m *machine, inFlight int, next func(i int) node.Op) (done, refused int) {
+func (w *world) flood(m *machine, inFlight int, next func(i int) gateway.Op) (done, refused int) {
 	sent := 0
 	for _, paused := range w.machines[1:] {
 		w.after(200*ms, func() { w.pauseFor(paused, 200*ms) })
@@ -18,7 +18,7 @@ func (w *world) flood(m *machine, inFlight int, next func(i int) node.Op) (done,
 			m.enter()
 			for range inFlight - (sent - done - refused) {
 				op := next(sent)
-				op.Done = func(op *node.Op) {
+				op.Done = func(op *gateway.Op) {
 					if op.Err == nil {
 						done++
 					} else {
@@ -43,13 +43,13 @@ func TestChangesOfTTLStayWithinTheLimit(t *testing.T) {
 		m, value := w.machines[0], make([]byte, 256<<10)
 		for i := range keys {
 			m.enter()
-			m.node.Submit(&node.Op{Kind: node.Set, Keys: numberedKey(i), Value: value, Done: func(*node.Op) {}})
+			m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: numberedKey(i), Value: value, Done: func(*gateway.Op) {}})
 			m.leave()
 			w.runFor(10 * ms)
 		}
 		w.runFor(200 * ms)
-		done, _ := w.flood(m, 16, func(i int) node.Op {
-			return node.Op{Kind: node.Expire, Keys: numberedKey(i % keys), TTL: 1000 * stamp.Second}
+		done, _ := w.flood(m, 16, func(i int) gateway.Op {
+			return gateway.Op{Kind: gateway.Expire, Keys: numberedKey(i % keys), TTL: 1000 * stamp.Second}
 		})
 		if done < keys {
 			w.failf("only %d changes were made", done)
@@ -60,8 +60,8 @@ func TestChangesOfTTLStayWithinTheLimit(t *testing.T) {
 func TestAFloodOnNodesThatEvictIsSlowedButNotRefused(t *testing.T) {
 	direct(t, Chaos, []int{3}, func(p *plan) { littleMemory(p); p.evict = true }, func(w *world) {
 		value := make([]byte, 60<<10)
-		done, refused := w.flood(w.machines[0], 32, func(i int) node.Op {
-			return node.Op{Kind: node.Set, Keys: numberedKey(i), Value: value}
+		done, refused := w.flood(w.machines[0], 32, func(i int) gateway.Op {
+			return gateway.Op{Kind: gateway.Set, Keys: numberedKey(i), Value: value}
 		})
 		if refused > 0 || int64(done*len(value)) < w.memory {
 			w.failf("%d writes were made, and %d refused", done, refused)

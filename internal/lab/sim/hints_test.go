@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -12,7 +12,7 @@ import (
 // expectThrough makes both kinds of read-through. An empty value stands for a miss that asks for the primary.
 func (w *world) expectThrough(m *machine, after token.Token, want string) {
 	for _, load := range []*wire.LoadOptions{nil, {}} {
-		read := w.must(m, "price", node.Op{Kind: node.Get, ReadsThrough: true, Load: load, Token: after})
+		read := w.must(m, "price", gateway.Op{Kind: gateway.Get, ReadsThrough: true, Load: load, Token: after})
 		if got := read.Results[0].Value; string(got) != want {
 			w.failf("a read-through gave %q, want %q", got, want)
 		}
@@ -46,12 +46,12 @@ func TestARacingLoadReplacesAHintAndNoValue(t *testing.T) {
 		},
 	}
 	for name, story := range map[string]struct {
-		write node.Op
+		write gateway.Op
 		shown string
 	}{
-		"a set":           {node.Op{Kind: node.Set, Value: []byte("480")}, "480"},
-		"an atomic write": {node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("price"), Value: []byte("480")}}}, "480"},
-		"a hint":          {node.Op{Kind: node.Set, Value: []byte("480"), Revision: 2}, ""},
+		"a set":           {gateway.Op{Kind: gateway.Set, Value: []byte("480")}, "480"},
+		"an atomic write": {gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: []byte("price"), Value: []byte("480")}}}, "480"},
+		"a hint":          {gateway.Op{Kind: gateway.Set, Value: []byte("480"), Revision: 2}, ""},
 	} {
 		for when, cut := range cuts {
 			t.Run(name+" "+when, func(t *testing.T) {
@@ -79,7 +79,7 @@ func TestASessionThatFellBackStillReadsAValue(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.runFor(second)
-		set := w.must(m, "price", node.Op{Kind: node.Set, Value: []byte("399")})
+		set := w.must(m, "price", gateway.Op{Kind: gateway.Set, Value: []byte("399")})
 		marked, err := token.Parse([]byte(set.Token.String() + "." + token.BypassOf([]byte("price"))))
 		if err != nil {
 			w.failf("%v", err)
@@ -89,9 +89,9 @@ func TestASessionThatFellBackStillReadsAValue(t *testing.T) {
 }
 
 func TestAMarkThatNeverCommitsChangesNoValueOrHint(t *testing.T) {
-	for name, set := range map[string]node.Op{
-		"a value": {Kind: node.Set, Value: []byte("12A")},
-		"a hint":  {Kind: node.Set, Value: []byte("12A"), Revision: 2},
+	for name, set := range map[string]gateway.Op{
+		"a value": {Kind: gateway.Set, Value: []byte("12A")},
+		"a hint":  {Kind: gateway.Set, Value: []byte("12A"), Revision: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{4}, asItIs, func(w *world) {

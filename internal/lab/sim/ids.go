@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -36,7 +36,7 @@ func newIDMix(d dice) idMix {
 func (w *world) sometimes(share int) bool { return share != 0 && w.percent(share) }
 
 // chooseID gives most writes an ID, and may first mark the session as a fallback does.
-func (c *client) chooseID(op *node.Op) {
+func (c *client) chooseID(op *gateway.Op) {
 	w := c.w
 	if op.Plain || !w.percent(90) {
 		return
@@ -50,14 +50,14 @@ func (c *client) chooseID(op *node.Op) {
 	if w.sometimes(w.ids.fallbacks) {
 		w.fallBack(&c.session)
 	}
-	if op.Kind != node.Fill && w.sometimes(w.ids.messages) {
+	if op.Kind != gateway.Fill && w.sometimes(w.ids.messages) {
 		c.handle(op)
 	}
 }
 
 // handle gives a write the ID of its session's last message, or else of the latest.
 // The oracle knows each write by one message, so none is handled twice.
-func (c *client) handle(op *node.Op) {
+func (c *client) handle(op *gateway.Op) {
 	w := c.w
 	i := slices.Index(w.ids.queue, c.sent)
 	if i < 0 || w.percent(30) {
@@ -69,7 +69,7 @@ func (c *client) handle(op *node.Op) {
 	c.handling = w.ids.queue[i]
 	w.ids.queue = slices.Delete(w.ids.queue, i, i+1)
 	w.count("writes with a message's ID")
-	op.SetStep(c.handling.stamp, w.IntN(node.MaxStep+1))
+	op.SetStep(c.handling.stamp, w.IntN(gateway.MaxStep+1))
 }
 
 // sendMessage sometimes stamps one in place of the client's next call.
@@ -86,7 +86,7 @@ func (c *client) sendMessage() bool {
 
 // stampFor returns a call that sends a message of a session.
 func (w *world) stampFor(m *machine, s session) *call {
-	c := &call{m: m, session: s, op: node.Op{Kind: node.Stamp}}
+	c := &call{m: m, session: s, op: gateway.Op{Kind: gateway.Stamp}}
 	c.succeeded = func() {
 		w.count("stamps")
 		at := c.op.Stamp.Time
@@ -110,7 +110,7 @@ func (w *world) requireAfterMessages(c *call) {
 // rightlySuperseded reports whether a message's write got STALE, and a later write of one of its keys
 // has been logged: for an atomic one, by its commit record. After a loss, a fill may stand for one.
 func (w *world) rightlySuperseded(c *call) bool {
-	if !errors.Is(c.op.Err, node.ErrStale) || !c.op.FixedVersion {
+	if !errors.Is(c.op.Err, gateway.ErrStale) || !c.op.FixedVersion {
 		return false
 	}
 	later := func(ch change) bool { return c.op.Version().Less(ch.written) }

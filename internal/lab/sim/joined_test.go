@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The lost write's time is under the ceiling of the copies, so only replicas refuse it. The last node has none.
@@ -23,14 +23,14 @@ func TestAJoinHidesNoWriteFromJustAfterABackup(t *testing.T) {
 		w.restartInFull()
 		later = w.get(w.machines[0], hold, later).session
 
-		w.expect(node.ErrLost, w.get(w.machines[0], fare, lost))
+		w.expect(gateway.ErrLost, w.get(w.machines[0], fare, lost))
 		for _, m := range w.machines {
-			for part, want := range []error{nil, node.ErrLost} {
+			for part, want := range []error{nil, gateway.ErrLost} {
 				joined := later
 				joined.token += "." + []session{stored, lost}[part].token
 				w.expect(want, w.get(m, fare, joined))
 				w.expect(want, w.ask(&call{m: m, keys: []int{fare, hold}, session: joined}))
-				w.expect(want, w.ask(w.issue(node.Op{Kind: node.Set}, hold, m, joined, nil)))
+				w.expect(want, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, hold, m, joined, nil)))
 			}
 		}
 	})

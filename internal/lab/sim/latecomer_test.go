@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The third replica comes back within reach of only one of the two that have been serving,
@@ -26,7 +26,7 @@ func TestAReplicaThatResumesLateDoesNotDateARestore(t *testing.T) {
 				startAll(w.machines[:2])
 				w.endWait(restored)
 				first := w.setSoon(restored, hold)
-				after := w.ask(w.issue(node.Op{Kind: node.Set}, hold, restored, first.session, nil))
+				after := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, hold, restored, first.session, nil))
 				w.runFor(second)
 				w.separate("cut", w.machines[2:], w.machines[unreached:][:1], w.between(160*ms, 600*ms))
 				third.start()

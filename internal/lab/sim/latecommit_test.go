@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -21,20 +21,20 @@ func TestAnAtomicWriteThatCommitsAfterThePurgeIsAValueToEveryRead(t *testing.T) 
 	direct(t, Chaos, []int{6}, func(p *plan) { p.shards, p.tuning.Grace = 2, second }, func(w *world) {
 		deciders := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.holds(0) })
 		entry, reader := deciders[0], w.machine(w.groups(0)[1][0].Holder.Node)
-		w.must(entry, string(w.keyIn(1, "opens a link:")), node.Op{Kind: node.Get})
+		w.must(entry, string(w.keyIn(1, "opens a link:")), gateway.Op{Kind: gateway.Get})
 		w.runFor(second)
 		var keys []string
 		for i := range uint64(40) {
-			changes := []node.Change{{Key: w.keyIn(0, fmt.Sprint("a", i, ":"))}, {Key: w.keyIn(1, fmt.Sprint("b", i, ":")), Value: []byte("480")}}
+			changes := []gateway.Change{{Key: w.keyIn(0, fmt.Sprint("a", i, ":"))}, {Key: w.keyIn(1, fmt.Sprint("b", i, ":")), Value: []byte("480")}}
 			keys = append(keys, string(changes[1].Key))
-			entry.submit(&node.Op{Kind: node.Atomic, Changes: changes, ID: stamp.Version{Time: entry.clock(), Rand: i + 1}, Done: func(*node.Op) {}})
+			entry.submit(&gateway.Op{Kind: gateway.Atomic, Changes: changes, ID: stamp.Version{Time: entry.clock(), Rand: i + 1}, Done: func(*gateway.Op) {}})
 			w.runFor(ms / 10)
 		}
 		mend := w.cutBetween(deciders[:1], deciders[1:])
 		w.runFor(500 * ms)
-		var fills []*node.Op
+		var fills []*gateway.Op
 		for _, key := range keys {
-			if read := w.do(reader, key, node.Op{Kind: node.Get}); read.Err == nil && !read.Results[0].Found {
+			if read := w.do(reader, key, gateway.Op{Kind: gateway.Get}); read.Err == nil && !read.Results[0].Found {
 				fills = append(fills, w.loadRow(reader, key, "399"))
 			}
 		}
@@ -44,7 +44,7 @@ func TestAnAtomicWriteThatCommitsAfterThePurgeIsAValueToEveryRead(t *testing.T) 
 		committed := false
 		for _, fill := range fills {
 			read := func(through bool) string {
-				return string(w.must(reader, string(fill.Keys[0]), node.Op{Kind: node.Get, ReadsThrough: through, Token: fill.Token}).Results[0].Value)
+				return string(w.must(reader, string(fill.Keys[0]), gateway.Op{Kind: gateway.Get, ReadsThrough: through, Token: fill.Token}).Results[0].Value)
 			}
 			value := read(false)
 			if got := read(true); got != value {

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // A transaction has read the hold, and is held up until the hold's tombstone is purged.
@@ -12,15 +12,15 @@ func TestATransactionsExpiryRevivesNoDeletedKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, shortGrace, func(w *world) {
 				m, hold := w.machines[0], [][]byte{holdKey}
-				w.await(m, &node.Op{Kind: node.Set, Keys: hold, Value: []byte("12A")})
+				w.await(m, &gateway.Op{Kind: gateway.Set, Keys: hold, Value: []byte("12A")})
 				extend := w.extension(m, w.now+w.offset+100*second)
 				extend.Changes = extend.Changes[2-changes:]
-				w.await(m, &node.Op{Kind: node.Del, Plain: true, Keys: hold})
+				w.await(m, &gateway.Op{Kind: gateway.Del, Plain: true, Keys: hold})
 				w.runFor(5 * second)
 				w.await(m, extend)
 				for range 10 {
 					for _, at := range w.machines {
-						if read := w.await(at, &node.Op{Kind: node.Get, Plain: true, Keys: hold}); read.Err != nil || read.Results[0].Found {
+						if read := w.await(at, &gateway.Op{Kind: gateway.Get, Plain: true, Keys: hold}); read.Err != nil || read.Results[0].Found {
 							w.failf("%v has the hold %q: %v", at, read.Results[0].Value, read.Err)
 						}
 					}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -59,9 +59,9 @@ func (story laterRecovery) play(w *world) {
 	startAll(west)
 	w.runFor(6 * second)
 	w.expectLostEverywhere("after the recovery", lost)
-	fresh := w.must(west[0], "price", node.Op{Kind: node.Get}).Token
+	fresh := w.must(west[0], "price", gateway.Op{Kind: gateway.Get}).Token
 	w.runFor(second)
-	w.must(w.machines[0], "price", node.Op{Kind: node.Get, Token: fresh})
+	w.must(w.machines[0], "price", gateway.Op{Kind: gateway.Get, Token: fresh})
 }
 
 // loseToRestore returns the token of a write in the second region that a restore of every disk destroys.
@@ -71,7 +71,7 @@ func (w *world) loseToRestore(gap, setBack stamp.Time) token.Token {
 	w.runFor(second)
 	backUp(w.machines)
 	w.runFor(gap)
-	lost := w.must(entry, "price", node.Op{Kind: node.Set, Value: []byte("455")}).Token
+	lost := w.must(entry, "price", gateway.Op{Kind: gateway.Set, Value: []byte("455")}).Token
 	w.runFor(second)
 	w.restoreWhole(w.machines)
 	stepClocks(w.machines, -setBack)
@@ -84,7 +84,7 @@ func (w *world) expectLostEverywhere(when string, lost token.Token) {
 	w.awaitReady()
 	w.runFor(verdictWithin)
 	for _, region := range w.regions {
-		if err := w.do(region[0], "price", node.Op{Kind: node.Get, Token: lost}).Err; !errors.Is(err, node.ErrLost) {
+		if err := w.do(region[0], "price", gateway.Op{Kind: gateway.Get, Token: lost}).Err; !errors.Is(err, gateway.ErrLost) {
 			w.failf("%s, the token gave %v", when, err)
 		}
 	}
@@ -118,8 +118,8 @@ func TestALostHistoryStaysRefusedByAReplicaThatIsRebuiltBehindACut(t *testing.T)
 
 func (w *world) expectOnlyRefused(m *machine, lost token.Token) {
 	w.runFor(5 * second)
-	w.must(m, "price", node.Op{Kind: node.Get})
-	if w.do(m, "price", node.Op{Kind: node.Get, Token: lost}).Err == nil {
+	w.must(m, "price", gateway.Op{Kind: gateway.Get})
+	if w.do(m, "price", gateway.Op{Kind: gateway.Get, Token: lost}).Err == nil {
 		w.failf("the token was served")
 	}
 }
@@ -145,8 +145,8 @@ func TestARestoreFromBeforeARestartDestroysNothing(t *testing.T) {
 		w.runFor(second)
 		backUp(west)
 		w.runFor(2 * second)
-		reader := w.must(east, "price", node.Op{Kind: node.Get}).Token
-		w.must(east, "price", node.Op{Kind: node.Set, Value: []byte("455"), Token: reader})
+		reader := w.must(east, "price", gateway.Op{Kind: gateway.Get}).Token
+		w.must(east, "price", gateway.Op{Kind: gateway.Set, Value: []byte("455"), Token: reader})
 		w.runFor(second)
 		stopAll(west)
 		startAll(west)
@@ -157,12 +157,12 @@ func TestARestoreFromBeforeARestartDestroysNothing(t *testing.T) {
 		startAll(west)
 		w.endWait(west[0])
 		w.runFor(2 * second)
-		w.must(west[0], "price", node.Op{Kind: node.Get})
+		w.must(west[0], "price", gateway.Op{Kind: gateway.Get})
 		mend()
 		w.runFor(8 * second)
 		w.awaitReady()
 		w.runFor(verdictWithin)
 		w.expectValues(w.machines, wrote)
-		w.must(west[0], "price", node.Op{Kind: node.Get, Token: reader})
+		w.must(west[0], "price", gateway.Op{Kind: gateway.Get, Token: reader})
 	})
 }

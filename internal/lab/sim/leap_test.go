@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -22,7 +22,7 @@ func TestALateCopyUndoesNothingWhileRegionsDisagreeOnTheTime(t *testing.T) {
 		mendFast()
 		w.runFor(3 * second)
 
-		op := node.Op{Kind: node.Set, ID: stamp.Version{Time: apart[0].clock(), Rand: 1}}
+		op := gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: apart[0].clock(), Rand: 1}}
 		first := w.ask(w.issue(op, 0, apart[0], newSession(), nil))
 		w.expect(nil, first)
 		later := w.set(apart[0], 0, first.session)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -30,7 +30,7 @@ func TestANodeThatHasYetToFollowALeapBlamesNoTicket(t *testing.T) {
 		late, miss, mend := w.missAfterUnheardLeap()
 		defer mend()
 		missed := w.moment()
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, late, newSession(), &missed)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, 0, late, newSession(), &missed)))
 	})
 }
 
@@ -38,7 +38,7 @@ func TestANodeThatHasYetToFollowALeapBlamesNoToken(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		late, miss, mend := w.missAfterUnheardLeap()
 		defer mend()
-		w.expect(node.ErrTryAgain, w.get(late, 0, miss.session))
+		w.expect(gateway.ErrTryAgain, w.get(late, 0, miss.session))
 	})
 }
 
@@ -57,7 +57,7 @@ func TestOneFastWallClockExcusesNoTokenFromTheFuture(t *testing.T) {
 		w.runFor(10 * second)
 		for range 20 {
 			forged := token.Token{Cluster: fast.view.Cluster, Now: fast.wall()}
-			w.expect(node.ErrBadToken, &call{m: fast, op: node.Op{Err: w.do(fast, "fare", node.Op{Kind: pick(w.dice, node.Get, node.Set), Token: forged}).Err}})
+			w.expect(gateway.ErrBadToken, &call{m: fast, op: gateway.Op{Err: w.do(fast, "fare", gateway.Op{Kind: pick(w.dice, gateway.Get, gateway.Set), Token: forged}).Err}})
 		}
 	})
 }
@@ -67,7 +67,7 @@ func TestTwoNodesThatHaveYetToFollowALeapBlameNoToken(t *testing.T) {
 	expectFailure(t, "a needless BADTOKEN", "from the far future", Chaos, []int{4}, asItIs, func(w *world) {
 		late, miss, mend := w.missAfterUnheardLeap(w.machines[3])
 		defer mend()
-		w.expect(node.ErrTryAgain, w.get(late, 0, miss.session))
-		w.expect(node.ErrTryAgain, w.get(w.machines[3], 0, miss.session))
+		w.expect(gateway.ErrTryAgain, w.get(late, 0, miss.session))
+		w.expect(gateway.ErrTryAgain, w.get(w.machines[3], 0, miss.session))
 	})
 }

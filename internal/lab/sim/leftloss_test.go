@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -22,7 +22,7 @@ func TestALostWriteIsReportedAfterAChangeOfScope(t *testing.T) {
 		w.propose(0, 1<<1)
 		w.awaitScopes()
 		w.runFor(second)
-		w.expect(node.ErrLost, w.get(w.regions[1][0], 0, lost))
+		w.expect(gateway.ErrLost, w.get(w.regions[1][0], 0, lost))
 		fresh := w.set(w.machines[0], 0, newSession())
 		w.shows(w.get(w.regions[1][0], 0, fresh), w.lastWrite())
 	})
@@ -33,10 +33,10 @@ func TestAChangeOfScopeEndsOnlyTheSessionsThatALossHad(t *testing.T) {
 	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
 		entry, key := w.regions[1][0], w.keys[0].prefix()+"cart"
 		w.runFor(second)
-		spared := w.must(entry, "price", node.Op{Kind: node.Get}).Token
+		spared := w.must(entry, "price", gateway.Op{Kind: gateway.Get}).Token
 		w.runFor(second)
 		mend := w.isolateRegion(1)
-		lost := w.must(entry, key, node.Op{Kind: node.Set, Value: []byte("455")}).Token
+		lost := w.must(entry, key, gateway.Op{Kind: gateway.Set, Value: []byte("455")}).Token
 		w.wipe(w.regions[1])
 		w.giveUp(1, w.groups(1)[0], w.regions[1])
 		w.runFor(second)
@@ -44,20 +44,20 @@ func TestAChangeOfScopeEndsOnlyTheSessionsThatALossHad(t *testing.T) {
 		startAll(w.regions[1])
 		w.awaitReady()
 		w.runFor(2 * verdictWithin)
-		moved := w.must(entry, key, node.Op{Kind: node.Get, Token: spared}).Token
+		moved := w.must(entry, key, gateway.Op{Kind: gateway.Get, Token: spared}).Token
 		w.expectNoMissInScope(1<<0, key, lost)
 		stopAll(w.regions[0][:1])
 		startAll(w.regions[0][:1])
 		w.runFor(2 * second)
 		for _, t := range []token.Token{spared, moved} {
-			w.must(w.machines[0], key, node.Op{Kind: node.Get, Token: t})
+			w.must(w.machines[0], key, gateway.Op{Kind: gateway.Get, Token: t})
 		}
 		w.expectLostKey(w.machines[0], key, lost)
 	})
 }
 
 func (w *world) expectLostKey(m *machine, key string, t token.Token) {
-	if err := w.do(m, key, node.Op{Kind: node.Get, Token: t}).Err; !errors.Is(err, node.ErrLost) {
+	if err := w.do(m, key, gateway.Op{Kind: gateway.Get, Token: t}).Err; !errors.Is(err, gateway.ErrLost) {
 		w.failf("the token gave %v", err)
 	}
 }
@@ -67,15 +67,15 @@ func TestAChangeOfScopeEndsNoSessionFromBeforeABackup(t *testing.T) {
 	expectFailure(t, "needless LOST", "after the change, LOST", Disaster, []int{6}, twoShards, func(w *world) {
 		entry, key := w.machines[3], w.keys[2].prefix()+"cart"
 		w.runFor(second)
-		early := w.must(entry, key, node.Op{Kind: node.Get}).Token
+		early := w.must(entry, key, gateway.Op{Kind: gateway.Get}).Token
 		w.destroyByRestore(w.machines[:3])
 		w.awaitReady()
 		w.runFor(2 * verdictWithin)
-		w.must(entry, key, node.Op{Kind: node.Get, Token: early})
+		w.must(entry, key, gateway.Op{Kind: gateway.Get, Token: early})
 		w.propose(2, 1<<0)
 		w.awaitScopes()
 		w.runFor(second)
-		if err := w.do(entry, key, node.Op{Kind: node.Get, Token: early}).Err; err != nil {
+		if err := w.do(entry, key, gateway.Op{Kind: gateway.Get, Token: early}).Err; err != nil {
 			w.failf("after the change, %v", err)
 		}
 	})
@@ -86,17 +86,17 @@ func TestAWriteToAnAbandonedScopeIsReportedOnceThatIsRemoved(t *testing.T) {
 		entry, key := w.machines[3], w.keys[0].prefix()+"cart" // it holds no replica
 		w.propose(0, 1<<1)
 		w.awaitScopes()
-		lost := w.must(entry, key, node.Op{Kind: node.Set, Value: []byte("455")}).Token
-		resident := w.must(entry, "price", node.Op{Kind: node.Get}).Token
+		lost := w.must(entry, key, gateway.Op{Kind: gateway.Set, Value: []byte("455")}).Token
+		resident := w.must(entry, "price", gateway.Op{Kind: gateway.Get}).Token
 		w.runFor(second)
 		w.retire()
 		w.runFor(sealWithin)
 		w.propose(0, topology.Everywhere)
 		w.awaitScopes()
 		w.runFor(second)
-		w.must(entry, key, node.Op{Kind: node.Get, Token: w.must(entry, "price", node.Op{Kind: node.Get}).Token})
-		w.must(entry, "price", node.Op{Kind: node.Set, Token: resident})
-		w.must(entry, "price", node.Op{Kind: node.Get, Token: lost})
+		w.must(entry, key, gateway.Op{Kind: gateway.Get, Token: w.must(entry, "price", gateway.Op{Kind: gateway.Get}).Token})
+		w.must(entry, "price", gateway.Op{Kind: gateway.Set, Token: resident})
+		w.must(entry, "price", gateway.Op{Kind: gateway.Get, Token: lost})
 		w.expectLostKey(entry, key, lost)
 	})
 }
@@ -116,13 +116,13 @@ func (w *world) outliveAbandonedScopes(regions topology.RegionSet) {
 		w.propose(scope, 1<<1)
 		w.awaitScopes()
 	}
-	writer := w.must(entry, key, node.Op{Kind: node.Set, Value: []byte("455")}).Token
-	w.must(entry, "price", node.Op{Kind: node.Set, Value: []byte("455"), Token: writer})
+	writer := w.must(entry, key, gateway.Op{Kind: gateway.Set, Value: []byte("455")}).Token
+	w.must(entry, "price", gateway.Op{Kind: gateway.Set, Value: []byte("455"), Token: writer})
 	w.runFor(second)
-	reader := w.must(entry, "price", node.Op{Kind: node.Get}).Token
+	reader := w.must(entry, "price", gateway.Op{Kind: gateway.Get}).Token
 	w.retire()
 	w.expectNoMissInScope(regions, key, reader)
-	later := w.must(entry, "price", node.Op{Kind: node.Get}).Token
+	later := w.must(entry, "price", gateway.Op{Kind: gateway.Get}).Token
 	joined := later
 	joined.Merge(&reader)
 
@@ -132,8 +132,8 @@ func (w *world) outliveAbandonedScopes(regions topology.RegionSet) {
 	startAll(w.regions[0])
 	w.runFor(verdictWithin)
 	for _, m := range w.regions[0] {
-		w.must(m, key, node.Op{Kind: node.Get, Token: later})
-		reader = w.must(m, "price", node.Op{Kind: node.Get, Token: reader}).Token
+		w.must(m, key, gateway.Op{Kind: gateway.Get, Token: later})
+		reader = w.must(m, "price", gateway.Op{Kind: gateway.Get, Token: reader}).Token
 		w.expectLostKey(m, key, reader)
 		w.expectLostKey(m, key, joined)
 	}
@@ -163,7 +163,7 @@ func TestAWriteJustAfterABackupIsReportedAfterAChangeOfScope(t *testing.T) {
 		w.runFor(second)
 		backUp(w.machines)
 		w.runFor(30 * ms)
-		lost := w.must(w.machines[0], key, node.Op{Kind: node.Set, Value: []byte("455")}).Token
+		lost := w.must(w.machines[0], key, gateway.Op{Kind: gateway.Set, Value: []byte("455")}).Token
 		w.restoreWhole(w.machines)
 		startAll(w.machines)
 		w.awaitReady()
@@ -176,7 +176,7 @@ func (w *world) expectNoMissInScope(regions topology.RegionSet, key string, t to
 	w.propose(0, regions)
 	w.awaitScopes()
 	w.runFor(second)
-	if w.do(w.machines[0], key, node.Op{Kind: node.Get, Token: t}).Err == nil {
+	if w.do(w.machines[0], key, gateway.Op{Kind: gateway.Get, Token: t}).Err == nil {
 		w.failf("the token gave a miss")
 	}
 }

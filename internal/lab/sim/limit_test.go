@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The heartbeat stretches while the read waits, so no tick falls near its deadline.
@@ -22,7 +22,7 @@ func TestAReadIsRefusedInTimeThoughRoundsBeginMeanwhile(t *testing.T) {
 			var c *call
 			answered := true
 			for ; answered; w.runFor(ms) { // in an outage, only a trial waits
-				c = &call{m: m, op: node.Op{Plain: true}, keys: []int{0}, session: newSession(), then: func(*call) { answered = true }}
+				c = &call{m: m, op: gateway.Op{Plain: true}, keys: []int{0}, session: newSession(), then: func(*call) { answered = true }}
 				answered = false
 				w.send(c, 0)
 			}

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -11,9 +11,9 @@ import (
 
 // slowLoad misses on the hold, and returns its fill.
 func (w *world) slowLoad(m *machine, row string) (fill func()) {
-	miss := w.must(m, "hold", node.Op{Kind: node.Get, ReadsThrough: true, Load: new(wire.LoadOptions)})
+	miss := w.must(m, "hold", gateway.Op{Kind: gateway.Get, ReadsThrough: true, Load: new(wire.LoadOptions)})
 	return func() {
-		w.must(m, "hold", node.Op{Kind: node.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+		w.must(m, "hold", gateway.Op{Kind: gateway.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket})
 	}
 }
 
@@ -21,12 +21,12 @@ func (w *world) slowLoad(m *machine, row string) (fill func()) {
 func (w *world) watchHold(m *machine, after token.Token, value string, hint bool) {
 	for i := range 300 {
 		for _, load := range []*wire.LoadOptions{nil, {}} {
-			got := w.must(m, "hold", node.Op{Kind: node.Get, ReadsThrough: true, Load: load, Token: after}).Results[0]
+			got := w.must(m, "hold", gateway.Op{Kind: gateway.Get, ReadsThrough: true, Load: load, Token: after}).Results[0]
 			if got.Found == hint || got.Found && string(got.Value) != value {
 				w.failf("read-through %d gave %q", i, got.Value)
 			}
 		}
-		got := w.must(m, "hold", node.Op{Kind: node.Get, ReadsThrough: true, Plain: true, Token: after}).Results[0]
+		got := w.must(m, "hold", gateway.Op{Kind: gateway.Get, ReadsThrough: true, Plain: true, Token: after}).Results[0]
 		if string(got.Value) != value || got.Hint() != hint {
 			w.failf("export %d gave %q, and hint is %v", i, got.Value, got.Hint())
 		}
@@ -35,8 +35,8 @@ func (w *world) watchHold(m *machine, after token.Token, value string, hint bool
 }
 
 // commitAndCutOff cuts an atomic write's entry server off as it acknowledges the write.
-func (w *world) commitAndCutOff(entry *machine, write *node.Op) (mend func()) {
-	write.Done = func(*node.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) }
+func (w *world) commitAndCutOff(entry *machine, write *gateway.Op) (mend func()) {
+	write.Done = func(*gateway.Op) { mend = w.cutBetween([]*machine{entry}, w.machines) }
 	if w.await(entry, write); write.Err != nil {
 		w.failf("the atomic write gave %v", write.Err)
 	}
@@ -44,8 +44,8 @@ func (w *world) commitAndCutOff(entry *machine, write *node.Op) (mend func()) {
 }
 
 // markAndCutOff lets an entry server hear no answer to its marks, so that the write does not commit.
-func (w *world) markAndCutOff(entry *machine, write *node.Op) (mend func()) {
-	mend, write.Done = func() {}, func(*node.Op) {}
+func (w *world) markAndCutOff(entry *machine, write *gateway.Op) (mend func()) {
+	mend, write.Done = func() {}, func(*gateway.Op) {}
 	for _, p := range pipesBetween(w.machines, []*machine{entry}) {
 		undo, rest := p.cut(), mend
 		mend = func() { undo(); rest() }
@@ -56,8 +56,8 @@ func (w *world) markAndCutOff(entry *machine, write *node.Op) (mend func()) {
 	return mend
 }
 
-func rebooking() *node.Op {
-	return &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: fareKey, Value: []byte("455")}, {Key: holdKey, Value: []byte("14C")}}}
+func rebooking() *gateway.Op {
+	return &gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: fareKey, Value: []byte("455")}, {Key: holdKey, Value: []byte("14C")}}}
 }
 
 func TestAnUnappliedValueStandsWhateverFillRacedIt(t *testing.T) {
@@ -79,7 +79,7 @@ func TestAnUnappliedValueStandsWhateverFillRacedIt(t *testing.T) {
 				}
 				early, late := w.slowLoad(m, "9F"), w.slowLoad(m, "10B")
 				write := rebooking()
-				write.Token = w.must(m, "hold", node.Op{Kind: node.Set, Value: []byte("12A")}).Token
+				write.Token = w.must(m, "hold", gateway.Op{Kind: gateway.Set, Value: []byte("12A")}).Token
 				if w.runFor(50 * ms); races.replaced {
 					early()
 				}
@@ -130,7 +130,7 @@ func TestAnUnappliedExtensionIsJudgedAsItsValueIs(t *testing.T) {
 					fill()
 				}
 				if w.runFor(50 * ms); story.value != story.row {
-					set := node.Op{Kind: node.Set, Value: []byte(story.value), TTL: story.ttl}
+					set := gateway.Op{Kind: gateway.Set, Value: []byte(story.value), TTL: story.ttl}
 					if story.hint {
 						set.Revision = 2
 					}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -37,11 +37,11 @@ func (w *world) squeeze(m *machine) {
 	w.strike("flood of large values", m, d.Duration())
 	w.squeezed, w.history.Evicting, w.filling = true, w.evict, true
 	first, ttl := len(w.fillerKeys), pick(w.dice, 0, 0, d)
-	w.addFillers(m, ttl, new(node.Op))
+	w.addFillers(m, ttl, new(gateway.Op))
 	w.undoAfter(d, func() {
 		w.filling = false
 		for _, key := range w.fillerKeys[first:] {
-			m.submit(&node.Op{Kind: node.Del, Keys: [][]byte{key}, Done: func(*node.Op) {}})
+			m.submit(&gateway.Op{Kind: gateway.Del, Keys: [][]byte{key}, Done: func(*gateway.Op) {}})
 		}
 	})
 }
@@ -54,28 +54,28 @@ func (w *world) preload() {
 	}
 	m := w.machines[0]
 	w.squeezed, w.history.Evicting, w.filling = true, w.evict, true
-	w.addFillers(m, 0, new(node.Op))
+	w.addFillers(m, 0, new(gateway.Op))
 	w.runUntil(w.now+second, func() bool { return len(w.fillerKeys)*fillerBytes > tightMemory*2/3 })
 	w.filling = false
 }
 
 // addFillers writes one after another, as a client would. Last is the one before,
 // which has no Done once it is answered.
-func (w *world) addFillers(m *machine, ttl stamp.Time, last *node.Op) {
+func (w *world) addFillers(m *machine, ttl stamp.Time, last *gateway.Op) {
 	if !w.filling {
 		return
 	}
 	if last.Done == nil && m.running() {
 		key := fmt.Appendf(nil, "filler:%d", len(w.fillerKeys))
 		w.fillerKeys = append(w.fillerKeys, key)
-		last = &node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: make([]byte, fillerBytes), TTL: ttl, Done: func(op *node.Op) { op.Done = nil }}
+		last = &gateway.Op{Kind: gateway.Set, Keys: [][]byte{key}, Value: make([]byte, fillerBytes), TTL: ttl, Done: func(op *gateway.Op) { op.Done = nil }}
 		m.submit(last)
 	}
 	w.after(fillerGap, func() { w.addFillers(m, ttl, last) })
 }
 
 // submit gives a running node an operation that the oracle does not judge.
-func (m *machine) submit(op *node.Op) {
+func (m *machine) submit(op *gateway.Op) {
 	if m.running() {
 		m.enter()
 		m.node.Submit(op)
@@ -108,7 +108,7 @@ func (w *world) removeFillers() {
 	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
 	m := pick(w.dice, w.machines...)
 	for _, key := range w.fillerKeys {
-		m.submit(&node.Op{Kind: node.Del, Plain: true, Keys: [][]byte{key}, Done: func(op *node.Op) {
+		m.submit(&gateway.Op{Kind: gateway.Del, Plain: true, Keys: [][]byte{key}, Done: func(op *gateway.Op) {
 			if op.Err != nil {
 				w.failf("refused: deleting %s at %v: %v", key, m, op.Err)
 			}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -28,7 +28,7 @@ func TestAWriteThatMayHaveLandedGetsNoOOM(t *testing.T) {
 			w.edit(0, func(region *topology.Region) { region.Groups[0][0].Next = topology.Claim{Node: leaver.id, Grant: 2} })
 			leaver.learn(w.control.current)
 		})
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, entry, newSession(), nil)))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, entry, newSession(), nil)))
 		for _, m := range peers {
 			m.pipes[leaver.index].lag = 0
 		}
@@ -41,8 +41,8 @@ func littleMemory(p *plan) { p.memory = 48 << 20 }
 // many writes got OOM. No node may pass its limit meanwhile.
 func (w *world) pour(m *machine, keys int, span stamp.Time) (refused int) {
 	value := make([]byte, 16<<10)
-	done := func(op *node.Op) {
-		if errors.Is(op.Err, node.ErrOOM) {
+	done := func(op *gateway.Op) {
+		if errors.Is(op.Err, gateway.ErrOOM) {
 			refused++
 		}
 	}
@@ -50,7 +50,7 @@ func (w *world) pour(m *machine, keys int, span stamp.Time) (refused int) {
 	w.watchMemory(span, func() {
 		for i := 0; i < 5 && (w.now-began)%(100*ms) < 20*ms; i++ {
 			m.enter()
-			m.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Appendf(nil, "%v:%d", m, w.IntN(keys))}, Value: value, Done: done})
+			m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{fmt.Appendf(nil, "%v:%d", m, w.IntN(keys))}, Value: value, Done: done})
 			m.leave()
 		}
 	})

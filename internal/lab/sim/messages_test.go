@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -19,8 +19,8 @@ func (w *world) newMessage(s *session) *message {
 }
 
 // deliveryOf is a call that writes key 0, or keys 0 and 1, with a step of a message.
-func (w *world) deliveryOf(kind node.Kind, m *message, step int, s session) *call {
-	op := node.Op{Kind: kind}
+func (w *world) deliveryOf(kind gateway.Kind, m *message, step int, s session) *call {
+	op := gateway.Op{Kind: kind}
 	op.SetStep(m.stamp, step)
 	s.handling = m
 	return w.issueOf(op, w.machines[0], s)
@@ -34,13 +34,13 @@ func (w *world) made(c *call) *call {
 
 // ledSession returns one whose token leads the clock, having written key.
 func (w *world) ledSession(key int) session {
-	return w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(200 * ms)}, key, w.machines[0], newSession(), nil)).session
+	return w.made(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(200 * ms)}, key, w.machines[0], newSession(), nil)).session
 }
 
 // unjudged runs an Op that the oracle knows nothing of, on a key of its own unless it names others.
-func (w *world) unjudged(op *node.Op, t token.Token) {
+func (w *world) unjudged(op *gateway.Op, t token.Token) {
 	m, answered := w.machines[0], false
-	op.Token, op.Done = t, func(*node.Op) { answered = true }
+	op.Token, op.Done = t, func(*gateway.Op) { answered = true }
 	if op.Keys == nil {
 		op.Keys = [][]byte{[]byte("unjudged")}
 	}
@@ -58,38 +58,40 @@ type handler struct {
 	token token.Token
 }
 
-func (h *handler) do(op *node.Op, want error) *node.Op {
+func (h *handler) do(op *gateway.Op, want error) *gateway.Op {
 	if h.unjudged(op, h.token); op.Err == nil {
 		h.token = op.Token
 	}
-	h.expect(want, &call{m: h.machines[0], op: node.Op{Kind: op.Kind, Err: op.Err}})
+	h.expect(want, &call{m: h.machines[0], op: gateway.Op{Kind: op.Kind, Err: op.Err}})
 	return op
 }
 
 // write sets a value, or deletes if that is empty.
 func (h *handler) write(m token.MessageStamp, step int, value string, want error) {
-	op := &node.Op{Kind: node.Del}
+	op := &gateway.Op{Kind: gateway.Del}
 	if value != "" {
-		op.Kind, op.Value = node.Set, []byte(value)
+		op.Kind, op.Value = gateway.Set, []byte(value)
 	}
 	op.SetStep(m, step)
 	h.do(op, want)
 }
 
 func (h *handler) reads(want string) {
-	if got := h.do(&node.Op{ReadsThrough: true}, nil).Results[0].Value; string(got) != want {
+	if got := h.do(&gateway.Op{ReadsThrough: true}, nil).Results[0].Value; string(got) != want {
 		h.failf("a read gave %q, not %q", got, want)
 	}
 }
 
 func (h *handler) fill(value string) {
-	miss := h.do(&node.Op{Load: new(wire.LoadOptions)}, nil)
-	h.do(&node.Op{Kind: node.Fill, Ticket: miss.Results[0].Ticket, Value: []byte(value)}, nil)
+	miss := h.do(&gateway.Op{Load: new(wire.LoadOptions)}, nil)
+	h.do(&gateway.Op{Kind: gateway.Fill, Ticket: miss.Results[0].Ticket, Value: []byte(value)}, nil)
 	h.runFor(100 * ms)
 	h.reads(value)
 }
 
-func (h *handler) stamped() token.MessageStamp { return h.do(&node.Op{Kind: node.Stamp}, nil).Stamp }
+func (h *handler) stamped() token.MessageStamp {
+	return h.do(&gateway.Op{Kind: gateway.Stamp}, nil).Stamp
+}
 
 func handle(t *testing.T, script func(*handler)) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
@@ -99,24 +101,24 @@ func handle(t *testing.T, script func(*handler)) {
 }
 
 func TestAReaderOfAMessagesWriteWritesAboveItsPast(t *testing.T) {
-	forSetAndAtomic(t, []int{3}, func(w *world, kind node.Kind) {
+	forSetAndAtomic(t, []int{3}, func(w *world, kind gateway.Kind) {
 		m, sent := w.machines[0], w.newMessage(new(newSession()))
 		flag := w.made(w.deliveryOf(kind, sent, 0, w.ledSession(2)))
 		w.runFor(20 * ms)
 		reader := w.get(m, 0, newSession())
 		w.shows(reader, flag.write.number)
-		later := w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(-100 * ms)}, 2, m, reader.session, nil))
+		later := w.made(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(-100 * ms)}, 2, m, reader.session, nil))
 		w.shows(w.get(m, 2, later.session), later.write.number)
 	})
 }
 
 func TestAMessageLosesToItsSendersNextWrite(t *testing.T) {
-	for _, step := range []int{0, 1, node.MaxStep} {
+	for _, step := range []int{0, 1, gateway.MaxStep} {
 		t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
-			forSetAndAtomic(t, []int{3}, func(w *world, kind node.Kind) {
+			forSetAndAtomic(t, []int{3}, func(w *world, kind gateway.Kind) {
 				m, sender := w.machines[0], w.ledSession(2)
 				sent := w.newMessage(&sender)
-				later := w.made(w.issue(node.Op{Kind: node.Set, ID: stamp.Version{Time: w.now + w.offset}}, 0, m, sender, nil))
+				later := w.made(w.issue(gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: w.now + w.offset}}, 0, m, sender, nil))
 				w.made(w.deliveryOf(kind, sent, step, sender))
 				w.runFor(200 * ms)
 				w.shows(w.get(m, 0, later.session), later.write.number)
@@ -129,7 +131,7 @@ func TestMessagesOfOneMomentKeepTheirOrder(t *testing.T) {
 	for _, lead := range []stamp.Time{0, 200 * ms} {
 		t.Run(fmt.Sprint("a lead of ", lead.Duration()), func(t *testing.T) {
 			handle(t, func(h *handler) {
-				h.do(&node.Op{Kind: node.Del, ID: h.idAt(lead)}, nil)
+				h.do(&gateway.Op{Kind: gateway.Del, ID: h.idAt(lead)}, nil)
 				queue := make([]token.MessageStamp, 8)
 				for i := range queue {
 					queue[i] = h.stamped()
@@ -138,7 +140,7 @@ func TestMessagesOfOneMomentKeepTheirOrder(t *testing.T) {
 					h.write(m, 3-i/2, fmt.Sprint(i), nil)
 					h.reads(fmt.Sprint(i))
 				}
-				h.write(queue[0], 3, "0", node.ErrStale)
+				h.write(queue[0], 3, "0", gateway.ErrStale)
 				h.reads("7")
 			})
 		})
@@ -147,18 +149,18 @@ func TestMessagesOfOneMomentKeepTheirOrder(t *testing.T) {
 
 func TestMessagesOfOneTimeNeverLoseInSilence(t *testing.T) {
 	handle(t, func(h *handler) {
-		h.do(&node.Op{Kind: node.Del, ID: h.idAt(200 * ms)}, nil)
+		h.do(&gateway.Op{Kind: gateway.Del, ID: h.idAt(200 * ms)}, nil)
 		queue, kept := make([]token.MessageStamp, 8), ""
 		for i := range queue { // by forks of one session
 			queue[i] = (&handler{h.world, h.token}).stamped()
 		}
 		for i, m := range queue {
-			op := &node.Op{Kind: node.Set, Value: fmt.Append(nil, i)}
+			op := &gateway.Op{Kind: gateway.Set, Value: fmt.Append(nil, i)}
 			op.SetStep(m, len(queue)-i)
 			// Every other handler has seen nothing.
 			if h.unjudged(op, []token.Token{{}, h.token}[i%2]); op.Err == nil {
 				h.token, kept = op.Token, fmt.Sprint(i)
-			} else if i == 0 || !errors.Is(op.Err, node.ErrStale) {
+			} else if i == 0 || !errors.Is(op.Err, gateway.ErrStale) {
 				h.failf("write %d gave %v", i, op.Err)
 			}
 			h.reads(kept)
@@ -183,7 +185,7 @@ func TestARedeliveryLeavesALaterFill(t *testing.T) {
 			h.write(m, 1, "", nil)
 		},
 		"atomic": func(h *handler, m token.MessageStamp) {
-			op := &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
+			op := &gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
 			op.SetStep(m, 0)
 			h.do(op, nil)
 		},
@@ -205,14 +207,14 @@ func TestARedeliveryLeavesALaterFill(t *testing.T) {
 
 func TestAStaleDeleteStillGivesItsRevision(t *testing.T) {
 	handle(t, func(h *handler) {
-		del := &node.Op{Kind: node.Del, Revision: 6}
+		del := &gateway.Op{Kind: gateway.Del, Revision: 6}
 		del.SetStep(h.stamped(), 0)
 		h.runFor(20 * ms)
-		h.do(&node.Op{Kind: node.Set, Value: []byte("old"), Revision: 5}, nil)
-		h.do(del, node.ErrStale)
+		h.do(&gateway.Op{Kind: gateway.Set, Value: []byte("old"), Revision: 5}, nil)
+		h.do(del, gateway.ErrStale)
 		h.runFor(100 * ms)
 		h.reads("")
-		if got := h.do(&node.Op{}, nil).Results[0].Value; string(got) != "old" {
+		if got := h.do(&gateway.Op{}, nil).Results[0].Value; string(got) != "old" {
 			h.failf("the stale delete changed the value to %q", got)
 		}
 	})
@@ -224,11 +226,11 @@ func TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale(t *testing.T) {
 		h, m := &handler{world: w}, w.machines[0]
 		sent, unstarted := h.stamped(), w.newMessage(new(newSession()))
 		w.runFor(20 * ms)
-		h.do(&node.Op{Kind: node.Del}, nil)
+		h.do(&gateway.Op{Kind: gateway.Del}, nil)
 		w.runFor(5 * second)
-		first := w.made(w.deliveryOf(node.Set, unstarted, 0, w.set(m, 2, newSession())))
+		first := w.made(w.deliveryOf(gateway.Set, unstarted, 0, w.set(m, 2, newSession())))
 		w.shows(w.get(m, 0, first.session), first.write.number)
-		h.write(sent, 0, "paid", node.ErrStale)
+		h.write(sent, 0, "paid", gateway.ErrStale)
 	})
 }
 
@@ -241,8 +243,8 @@ func TestAnAtomicWriteThatFailedMakesNoMessageStale(t *testing.T) {
 		for _, p := range pipesBetween(w.machines, entry) {
 			defer p.cut()()
 		}
-		w.expect(node.ErrTryAgain, w.ask(w.issueOf(node.Op{Kind: node.Atomic, ID: w.idAt(0)}, entry[0], newSession())))
-		first := w.deliveryOf(node.Set, sent, 0, w.set(m, 2, newSession()))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issueOf(gateway.Op{Kind: gateway.Atomic, ID: w.idAt(0)}, entry[0], newSession())))
+		first := w.deliveryOf(gateway.Set, sent, 0, w.set(m, 2, newSession()))
 		first.m = m
 		w.shows(w.get(m, 0, w.made(first).session), first.write.number)
 	})
@@ -252,25 +254,25 @@ func TestAMessageFromAFastClockCanBeSentAgain(t *testing.T) {
 	handle(t, func(h *handler) {
 		m := h.stamped()
 		m.Time += second
-		h.write(m, 0, "paid", node.ErrTryAgain)
+		h.write(m, 0, "paid", gateway.ErrTryAgain)
 		h.runFor(second)
 		h.write(m, 0, "paid", nil)
 		m.Time += hour
-		h.write(m, 0, "paid", node.ErrBadID)
+		h.write(m, 0, "paid", gateway.ErrBadID)
 	})
 }
 
 func TestATTLCountsFromTheIDAndNotTheToken(t *testing.T) {
 	handle(t, func(h *handler) {
-		h.do(&node.Op{Kind: node.Set, Value: []byte("free")}, nil)
+		h.do(&gateway.Op{Kind: gateway.Set, Value: []byte("free")}, nil)
 		id := h.idAt(-30 * second)
-		h.do(&node.Op{Kind: node.Set, Value: []byte("held"), TTL: 5 * second, ID: id}, node.ErrBadID)
-		for _, op := range []*node.Op{
-			{Kind: node.Set, Value: []byte("held"), TTL: hour, ID: id},
-			{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Value: []byte("held"), TTL: hour}}, ID: id},
+		h.do(&gateway.Op{Kind: gateway.Set, Value: []byte("held"), TTL: 5 * second, ID: id}, gateway.ErrBadID)
+		for _, op := range []*gateway.Op{
+			{Kind: gateway.Set, Value: []byte("held"), TTL: hour, ID: id},
+			{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: []byte("unjudged"), Value: []byte("held"), TTL: hour}}, ID: id},
 		} {
 			h.do(op, nil)
-			if got := h.do(&node.Op{}, nil).Results[0].Expires; got != id.Time+hour {
+			if got := h.do(&gateway.Op{}, nil).Results[0].Expires; got != id.Time+hour {
 				h.failf("the value expires %v late", (got - id.Time - hour).Duration())
 			}
 		}
@@ -281,16 +283,16 @@ func TestAnAtomicWriteIsMadeThoughOneOfItsTTLsHasEnded(t *testing.T) {
 	for name, wrote := range map[string]bool{"with an old token": false, "with a new token": true} {
 		t.Run(name, func(t *testing.T) {
 			handle(t, func(h *handler) {
-				h.do(&node.Op{Kind: node.Set, Value: []byte("free"), ID: h.idAt(-3 * second)}, nil)
+				h.do(&gateway.Op{Kind: gateway.Set, Value: []byte("free"), ID: h.idAt(-3 * second)}, nil)
 				if !wrote {
 					h.token = token.Token{}
 				}
 				record := []byte("record")
-				h.do(&node.Op{Kind: node.Atomic, ID: h.idAt(-2 * second), Changes: []node.Change{
+				h.do(&gateway.Op{Kind: gateway.Atomic, ID: h.idAt(-2 * second), Changes: []gateway.Change{
 					{Key: []byte("unjudged"), Value: []byte("held"), TTL: second}, {Key: record, Value: record},
 				}}, nil)
 				h.reads("")
-				if !h.do(&node.Op{Keys: [][]byte{record}}, nil).Results[0].Found {
+				if !h.do(&gateway.Op{Keys: [][]byte{record}}, nil).Results[0].Found {
 					h.failf("the value without a TTL was not written")
 				}
 			})
@@ -325,7 +327,7 @@ func TestARedeliveryIsToldFromAnotherMessage(t *testing.T) {
 						h.reads(values[len(values)-1])
 						h.runFor(wait)
 					}
-					h.write(earlier, 0, "refunded", node.ErrStale)
+					h.write(earlier, 0, "refunded", gateway.ErrStale)
 				})
 			})
 		}
@@ -335,9 +337,9 @@ func TestARedeliveryIsToldFromAnotherMessage(t *testing.T) {
 func TestAMessageThatItsQueueTookLateUndoesNoLaterWrite(t *testing.T) {
 	handle(t, func(h *handler) {
 		m := h.stamped()
-		h.do(&node.Op{Kind: node.Set, Value: []byte("cancelled"), ID: h.idAt(-second)}, nil)
+		h.do(&gateway.Op{Kind: gateway.Set, Value: []byte("cancelled"), ID: h.idAt(-second)}, nil)
 		h.runFor(3 * second)
-		h.write(m, 0, "held", node.ErrStale)
+		h.write(m, 0, "held", gateway.ErrStale)
 		h.reads("cancelled")
 	})
 }
@@ -346,11 +348,11 @@ func TestAStampThatIsUsedAgainNeverLosesInSilence(t *testing.T) {
 	handle(t, func(h *handler) {
 		m, kept := h.stamped(), ""
 		for i := range 8 {
-			op := &node.Op{Kind: node.Set, Value: fmt.Append(nil, i)}
+			op := &gateway.Op{Kind: gateway.Set, Value: fmt.Append(nil, i)}
 			op.SetStep(m, 0)
 			if h.unjudged(op, token.Token{}); op.Err == nil {
 				h.token, kept = op.Token, fmt.Sprint(i)
-			} else if i == 0 || !errors.Is(op.Err, node.ErrStale) {
+			} else if i == 0 || !errors.Is(op.Err, gateway.ErrStale) {
 				h.failf("write %d gave %v", i, op.Err)
 			}
 			h.reads(kept)
@@ -364,11 +366,11 @@ func TestAMessagesIDLastsAMinute(t *testing.T) {
 		h.runFor(59 * second)
 		h.write(m, 0, "held", nil)
 		h.runFor(2 * second)
-		h.write(m, 1, "paid", node.ErrBadID)
-		h.write(m, 1, "", node.ErrBadID)
-		atomic := &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
+		h.write(m, 1, "paid", gateway.ErrBadID)
+		h.write(m, 1, "", gateway.ErrBadID)
+		atomic := &gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
 		atomic.SetStep(m, 1)
-		h.do(atomic, node.ErrBadID)
+		h.do(atomic, gateway.ErrBadID)
 		h.reads("held")
 	})
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // Its peers give it a watermark past the outage, of which only they were told.
@@ -21,7 +21,7 @@ func TestAReplicaThatMissedARestoredRegionsWordRefusesItsLostHistory(t *testing.
 				w.runFor(2 * second)
 				backUp(restored)
 				w.runFor(2 * second)
-				lost := w.must(restored[0], "price", node.Op{Kind: node.Set, Value: []byte("455")}).Token
+				lost := w.must(restored[0], "price", gateway.Op{Kind: gateway.Set, Value: []byte("455")}).Token
 				w.restoreWhole(restored)
 				startAll(restored)
 				w.runFor(3 * second)

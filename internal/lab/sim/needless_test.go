@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -20,7 +20,7 @@ func TestATimeThatTheThirdReplicaStampedAloneIsServed(t *testing.T) {
 				w.runFor(second + delay)
 				stopAll(pair)
 				refusedWrite := func() {
-					w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, fare, third, newSession(), nil)))
+					w.expect(gateway.ErrTryAgain, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, fare, third, newSession(), nil)))
 				}
 				began := w.now
 				refusedWrite()
@@ -34,7 +34,7 @@ func TestATimeThatTheThirdReplicaStampedAloneIsServed(t *testing.T) {
 				mend()
 				w.runFor(2 * second)
 				stamped.Restart = w.get(third, fare, newSession()).op.Token.Restart
-				w.expect(nil, w.ask(w.forgedCall(pair[0], &stamped, node.Get, fare)))
+				w.expect(nil, w.ask(w.forgedCall(pair[0], &stamped, gateway.Get, fare)))
 			})
 		})
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -67,7 +67,7 @@ func restoreRecentCopies(w *world, age stamp.Time, busy bool, mark func([]*machi
 	older := w.setSoon(w.machines[0], fare)
 	w.runFor(second + w.between(0, second))
 	for i := 0; busy && i < 10; i++ {
-		w.send(w.issue(node.Op{Kind: node.Set}, hold, pick(w.dice, w.machines...), newSession(), nil), 0)
+		w.send(w.issue(gateway.Op{Kind: gateway.Set}, hold, pick(w.dice, w.machines...), newSession(), nil), 0)
 		w.runFor(300)
 	}
 	backUp(w.machines)
@@ -117,7 +117,7 @@ func TestAWriteTakenDuringARefoundingHidesWhatItsPastReplaced(t *testing.T) {
 				other := w.machines[3]
 				lost := w.destroyByRestore(w.machines[:3])
 				w.runFor(after)
-				wrote := w.ask(w.issue(node.Op{Kind: node.Set}, hold, other, lost, nil))
+				wrote := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, hold, other, lost, nil))
 				w.neverBesideTheOldFare(w.machines, wrote)
 			})
 		})
@@ -130,7 +130,7 @@ func TestAWriteTakenBehindACutHidesWhatItsPastReplaced(t *testing.T) {
 		mend := w.isolateRegion(1)
 		lost := w.destroyByRestore(w.machines[:3])
 		w.runFor(4 * second)
-		wrote := w.ask(w.issue(node.Op{Kind: node.Set}, hold, w.regions[1][0], lost, nil))
+		wrote := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, hold, w.regions[1][0], lost, nil))
 		w.expect(nil, wrote)
 		mend()
 		w.neverBesideTheOldFare(w.machines, wrote)
@@ -158,7 +158,7 @@ func TestALateWitnessDatesTheLossFromTheBackup(t *testing.T) {
 				w.failf("%v got w%v", read, read.got)
 			}
 		}
-		w.expect(node.ErrLost, w.get(restored[0], fare, lost))
+		w.expect(gateway.ErrLost, w.get(restored[0], fare, lost))
 		w.shows(w.ask(&call{m: others[0], keys: []int{fare, hold}, session: newSession()}), oracle.Miss, 2)
 	})
 }
@@ -174,11 +174,11 @@ func TestAWriteThatIsRetriedThroughARestoreIsTaken(t *testing.T) {
 		startAll(east)
 		w.runFor(200 * ms)
 		id := stamp.Version{Time: w.now + w.offset, Rand: 1}
-		first := w.issue(node.Op{Kind: node.Set, ID: id}, hold, east[0], newSession(), nil)
+		first := w.issue(gateway.Op{Kind: gateway.Set, ID: id}, hold, east[0], newSession(), nil)
 		w.awaitReady()
 		for end := w.now + recoverWithin; ; w.runFor(5 * ms) {
-			retry := w.ask(&call{m: east[0], keys: first.keys, write: first.write, session: newSession(), repeat: true, op: node.Op{Kind: node.Set, ID: id}})
-			if !errors.Is(retry.op.Err, node.ErrTryAgain) || w.now > end {
+			retry := w.ask(&call{m: east[0], keys: first.keys, write: first.write, session: newSession(), repeat: true, op: gateway.Op{Kind: gateway.Set, ID: id}})
+			if !errors.Is(retry.op.Err, gateway.ErrTryAgain) || w.now > end {
 				w.expect(nil, retry)
 				return
 			}
@@ -249,7 +249,7 @@ func (w *world) passOldDisksForPower() (older session, replaced int) {
 	w.runFor(30 * ms)
 	writer := w.set(pair[0], fare, older)
 	restore(pair)
-	w.ask(w.issue(node.Op{Kind: node.Set}, hold, third, writer, nil))
+	w.ask(w.issue(gateway.Op{Kind: gateway.Set}, hold, third, writer, nil))
 	for _, p := range pipesBetween(pair, w.machines[2:]) {
 		p.sever(ms)
 	}
@@ -265,6 +265,6 @@ func (w *world) passOldDisksForPower() (older session, replaced int) {
 func TestTwoOldDisksShowNoReplacedValueToAnOlderSession(t *testing.T) {
 	direct(t, Disaster, []int{3}, asItIs, func(w *world) {
 		older, _ := w.passOldDisksForPower()
-		w.expect(node.ErrLost, w.ask(&call{m: w.machines[2], keys: []int{fare, hold}, session: older}))
+		w.expect(gateway.ErrLost, w.ask(&call{m: w.machines[2], keys: []int{fare, hold}, session: older}))
 	})
 }

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // must is do for a call that has to succeed.
-func (w *world) must(m *machine, key string, op node.Op) *node.Op {
+func (w *world) must(m *machine, key string, op gateway.Op) *gateway.Op {
 	done := w.do(m, key, op)
 	if done.Err != nil {
 		w.failf("a call for %s gave %v", key, done.Err)
@@ -18,9 +18,9 @@ func (w *world) must(m *machine, key string, op node.Op) *node.Op {
 	return done
 }
 
-func (w *world) loadRow(m *machine, key, row string) *node.Op {
-	miss := w.must(m, key, node.Op{Kind: node.Get, ReadsThrough: true, Load: new(wire.LoadOptions)})
-	return w.must(m, key, node.Op{Kind: node.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+func (w *world) loadRow(m *machine, key, row string) *gateway.Op {
+	miss := w.must(m, key, gateway.Op{Kind: gateway.Get, ReadsThrough: true, Load: new(wire.LoadOptions)})
+	return w.must(m, key, gateway.Op{Kind: gateway.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket})
 }
 
 // partClocks cuts the third region off, and has the others leap without it.
@@ -41,12 +41,12 @@ func TestAFillLosesToAWriteWhoseIDAllButEqualsTheDeletes(t *testing.T) {
 		m := w.machines[0]
 		w.runFor(second)
 		id := stamp.Version{Time: m.clock(), Rand: 1}
-		del := w.must(m, "price", node.Op{Kind: node.Del, ID: id})
-		miss := w.must(m, "price", node.Op{Kind: node.Get, Load: new(wire.LoadOptions), Token: del.Token})
-		w.must(m, "price", node.Op{Kind: node.Set, Value: []byte("455"), ID: id.Plus(2)})
+		del := w.must(m, "price", gateway.Op{Kind: gateway.Del, ID: id})
+		miss := w.must(m, "price", gateway.Op{Kind: gateway.Get, Load: new(wire.LoadOptions), Token: del.Token})
+		w.must(m, "price", gateway.Op{Kind: gateway.Set, Value: []byte("455"), ID: id.Plus(2)})
 		w.runFor(100 * ms)
-		fill := w.must(m, "price", node.Op{Kind: node.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
-		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true, Token: fill.Token}).Results[0]; string(got.Value) != "455" {
+		fill := w.must(m, "price", gateway.Op{Kind: gateway.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+		if got := w.must(m, "price", gateway.Op{Kind: gateway.Get, Plain: true, Token: fill.Token}).Results[0]; string(got.Value) != "455" {
 			w.failf("the key has %q", got.Value)
 		}
 	})
@@ -57,7 +57,7 @@ func TestAnAtomicWriteThatIsFinishedLateErasesNoLaterFill(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 		w.keys[0].fills = true
 		_, holder, mend := w.leaveUnapplied()
-		del := w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, holder, newSession(), nil))
+		del := w.ask(w.issue(gateway.Op{Kind: gateway.Del, Plain: true}, 0, holder, newSession(), nil))
 		fill := w.missAndFill(holder, del)
 		w.shows(w.get(holder, 0, fill.session), fill.write.number)
 		w.runFor(2 * second)

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -102,7 +102,7 @@ func TestANodeWhoseLongKeysHaveAllEndedTakesWrites(t *testing.T) {
 		}
 		w.runFor(20 * second)
 		for end := w.now + 60*second; w.now < end; w.runFor(second) {
-			if err := w.do(m, "fare", node.Op{Kind: node.Set}).Err; err != nil {
+			if err := w.do(m, "fare", gateway.Op{Kind: gateway.Set}).Err; err != nil {
 				w.failf("an empty cache gave %v", err)
 			}
 		}

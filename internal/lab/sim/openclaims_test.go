@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // A forged write claims a time in the reader's region's outage. The reader is lifted past that
@@ -15,9 +15,9 @@ func TestAReaderOfAClaimedTimeOutlivesARestart(t *testing.T) {
 			w.runFor(w.between(second, 2*second))
 			stopAll(far)
 			w.runFor(500 * ms)
-			claim := w.must(near, "other", node.Op{Kind: node.Set}).Token
+			claim := w.must(near, "other", gateway.Op{Kind: gateway.Set}).Token
 			claim.Now, claim.Cut[1], claim.Visited = near.clock(), near.clock(), 3
-			write := w.made(w.forgedCall(near, &claim, node.Set, fare))
+			write := w.made(w.forgedCall(near, &claim, gateway.Set, fare))
 			startAll(far)
 			w.awaitReady()
 			// The claim is passed on only until the write has settled.

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
@@ -19,9 +19,9 @@ func TestAScopesSurvivorThatWasOutShowsAnOutsidersNewWrites(t *testing.T) {
 		w.runFor(second)
 		defer w.isolateRegion(2)()
 		mend()
-		w.must(outsider, "price", node.Op{Kind: node.Set, Token: w.must(outsider, "price", node.Op{Kind: node.Get}).Token})
+		w.must(outsider, "price", gateway.Op{Kind: gateway.Set, Token: w.must(outsider, "price", gateway.Op{Kind: gateway.Get}).Token})
 		w.runFor(4 * second)
-		if !w.must(w.regions[1][0], "price", node.Op{Kind: node.Get}).Results[0].Found {
+		if !w.must(w.regions[1][0], "price", gateway.Op{Kind: gateway.Get}).Results[0].Found {
 			w.failf("the outsider's write is hidden")
 		}
 	})
@@ -43,15 +43,15 @@ func TestTheRemovalOfAnAbandonedScopeEndsNoSessionThatNeverTouchedIt(t *testing.
 		entry, key := w.machines[3], w.keys[0].prefix()+"cart"
 		w.propose(0, 1<<1)
 		w.awaitScopes()
-		w.must(entry, key, node.Op{Kind: node.Set, Value: []byte("455")})
-		resident := w.must(entry, "price", node.Op{Kind: node.Get}).Token
+		w.must(entry, key, gateway.Op{Kind: gateway.Set, Value: []byte("455")})
+		resident := w.must(entry, "price", gateway.Op{Kind: gateway.Get}).Token
 		w.runFor(second)
 		w.retire()
 		w.runFor(sealWithin)
 		w.propose(0, topology.Everywhere)
 		w.awaitScopes()
 		w.runFor(second)
-		if err := w.do(entry, key, node.Op{Kind: node.Get, Token: resident}).Err; err != nil {
+		if err := w.do(entry, key, gateway.Op{Kind: gateway.Get, Token: resident}).Err; err != nil {
 			w.failf("after the removal, %v", err)
 		}
 	})
@@ -66,7 +66,7 @@ func TestAFarCallerWhoseAnswerOutranTheStreamIsServedAtHome(t *testing.T) {
 		w.set(far[0], 0, newSession())
 		w.runFor(second)
 		defer w.cutBetween(far[3:], w.regions[0])()
-		call := w.ask(w.issue(node.Op{Kind: node.Set}, 0, outsider, newSession(), nil))
+		call := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, outsider, newSession(), nil))
 		w.expect(nil, call)
 		defer w.isolateRegion(1)()
 		w.runFor(second)

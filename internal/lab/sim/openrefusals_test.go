@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // These stories show needless refusals and misses that are still open; see open_test.go.
@@ -99,7 +99,7 @@ func TestANodeThatIsJustCutOffRefusesNoAtomicWriteForGood(t *testing.T) {
 		defer w.cutBetween(entry, w.machines)()
 		w.propose(1, 3)
 		w.runUntil(w.now+recoverWithin, func() bool { return !w.scopes().Changing() })
-		w.expect(node.ErrTryAgain, w.ask(w.issueAtomic(node.Op{Kind: node.Atomic}, []int{0, 1}, entry[0], newSession())))
+		w.expect(gateway.ErrTryAgain, w.ask(w.issueAtomic(gateway.Op{Kind: gateway.Atomic}, []int{0, 1}, entry[0], newSession())))
 	})
 }
 
@@ -112,7 +112,7 @@ func TestAnAtomicWriteThatIsFinishedBehindACutErasesNoFill(t *testing.T) {
 		defer mendEntry()
 		w.runFor(100 * ms)
 		mend := w.isolateRegion(1)
-		fill := w.missAndFill(far, w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, far, newSession(), nil)))
+		fill := w.missAndFill(far, w.ask(w.issue(gateway.Op{Kind: gateway.Del, Plain: true}, 0, far, newSession(), nil)))
 		w.runFor(2 * second)
 		if w.get(far, 0, fill.session).got[0] != fill.write.number {
 			w.failf("the fill was never shown")

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // These stories of scopes show bugs that are still open; see open_test.go.
@@ -19,7 +19,7 @@ func TestAVisitorThatReadsAsAScopesRegionIsCutOffWritesSomewhere(t *testing.T) {
 		w.set(outsider, 2, newSession())
 		w.runFor(20 * ms)
 		visitor = w.get(outsider, 2, visitor).session
-		if w.ask(w.issue(node.Op{Kind: node.Set}, 3, outsider, visitor, nil)).op.Err != nil {
+		if w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 3, outsider, visitor, nil)).op.Err != nil {
 			w.set(left, 3, visitor)
 		}
 	})

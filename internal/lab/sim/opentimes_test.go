@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
@@ -39,7 +39,7 @@ func TestASlowNodeDelaysNoWrite(t *testing.T) {
 		}
 		w.runFor(second)
 		began := w.now
-		write := w.issue(node.Op{Kind: node.Set}, 0, w.machines[0], newSession(), nil)
+		write := w.issue(gateway.Op{Kind: gateway.Set}, 0, w.machines[0], newSession(), nil)
 		write.then = func(*call) {
 			if w.now-began >= lag {
 				w.failf("a write waited for the slow node, and took %v", (w.now - began).Duration())
@@ -69,7 +69,7 @@ func TestSlowSyncsRefuseNoRead(t *testing.T) {
 		for _, m := range w.machines {
 			m.disk.slowTill, m.disk.slowSync = w.now+2*second, 150*ms
 		}
-		w.send(w.issue(node.Op{Kind: node.Set}, 0, w.machines[1], newSession(), nil), 0)
+		w.send(w.issue(gateway.Op{Kind: gateway.Set}, 0, w.machines[1], newSession(), nil), 0)
 		for range 50 {
 			w.runFor(20 * ms)
 			w.expect(nil, w.ask(plainRead(w.machines[0], 0)))
@@ -84,7 +84,7 @@ func TestABurstOnALinkRefusesNoSessionThatChangesRegion(t *testing.T) {
 			w.throttle(p, 10_000)
 		}
 		for i := range 30 {
-			w.machines[0].submit(&node.Op{Kind: node.Set, Keys: numberedKey(i), Value: []byte(testutil.Noise("x", 100_000)), Done: func(*node.Op) {}})
+			w.machines[0].submit(&gateway.Op{Kind: gateway.Set, Keys: numberedKey(i), Value: []byte(testutil.Noise("x", 100_000)), Done: func(*gateway.Op) {}})
 		}
 		s := w.set(w.machines[0], 0, newSession())
 		w.runFor(w.wan[0][1])

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
@@ -18,7 +18,7 @@ func TestDeletesOfAbsentKeysUnderALeaseKeepWithinTheDisk(t *testing.T) {
 		w.retain(m, w.now+10*rounds*pause)
 		for round := range rounds {
 			for i := range limit / 2 / keyspace.MaxKeyBytes {
-				w.must(m, fmt.Sprintf("%d%0*d", round, keyspace.MaxKeyBytes-1, i), node.Op{Kind: node.Del})
+				w.must(m, fmt.Sprintf("%d%0*d", round, keyspace.MaxKeyBytes-1, i), gateway.Op{Kind: gateway.Del})
 			}
 			// The state is in the journal twice as a checkpoint ends.
 			if disk := 2 * m.node.CheckpointBytes(); disk > 3*limit {

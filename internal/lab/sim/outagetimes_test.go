@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -29,7 +29,7 @@ func TestAFillThatBeginsInAnOutageIsTakenAfterIt(t *testing.T) {
 		miss.session.token = t.String()
 		w.runFor(100 * ms)
 		startAll(pair)
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, survivor, miss.session, &missed)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, 0, survivor, miss.session, &missed)))
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -20,7 +20,7 @@ func (w *world) offerFillers(m *machine, n int, gap stamp.Time) {
 	w.squeezed = true
 	for i := range n {
 		key := fmt.Appendf(nil, "%v:%d", m, i)
-		m.submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: fillerValue(key), Done: func(op *node.Op) {
+		m.submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{key}, Value: fillerValue(key), Done: func(op *gateway.Op) {
 			if op.Err == nil {
 				w.fillerKeys = append(w.fillerKeys, key)
 			}
@@ -31,9 +31,9 @@ func (w *world) offerFillers(m *machine, n int, gap stamp.Time) {
 }
 
 // onFiller makes a plain call that must succeed.
-func (w *world) onFiller(m *machine, op *node.Op, key []byte) *node.Op {
+func (w *world) onFiller(m *machine, op *gateway.Op, key []byte) *gateway.Op {
 	done := false
-	op.Plain, op.Keys, op.Done = true, [][]byte{key}, func(*node.Op) { done = true }
+	op.Plain, op.Keys, op.Done = true, [][]byte{key}, func(*gateway.Op) { done = true }
 	m.submit(op)
 	if !w.runUntil(w.now+second, func() bool { return done }) || op.Err != nil {
 		w.failf("refused: %s at %v: %v", key, m, op.Err)
@@ -49,7 +49,7 @@ func (w *world) expectSpilling(m *machine) {
 
 func (w *world) expectFillers(m *machine) {
 	for _, key := range w.fillerKeys {
-		if got := w.onFiller(m, &node.Op{Kind: node.Get}, key).Results[0]; !bytes.Equal(got.Value, fillerValue(key)) {
+		if got := w.onFiller(m, &gateway.Op{Kind: gateway.Get}, key).Results[0]; !bytes.Equal(got.Value, fillerValue(key)) {
 			w.failf("%v lacks %s", m, key)
 		}
 	}
@@ -82,7 +82,7 @@ func TestOwnWritesThatFindNoRoomKeepTheLimit(t *testing.T) {
 }
 
 func TestUsingSpilledValuesKeepsTheLimit(t *testing.T) {
-	for name, use := range map[string]node.Op{"a read": {Kind: node.Get}, "a change of TTL": {Kind: node.Expire, TTL: hour}} {
+	for name, use := range map[string]gateway.Op{"a read": {Kind: gateway.Get}, "a change of TTL": {Kind: gateway.Expire, TTL: hour}} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, tight, func(w *world) {
 				m, mend := w.machines[0], w.isolateRegion(1)
@@ -90,7 +90,7 @@ func TestUsingSpilledValuesKeepsTheLimit(t *testing.T) {
 					w.offerFillers(region[0], 24, 40*ms)
 				}
 				mend()
-				w.onFiller(m, &node.Op{Kind: node.Del}, []byte("a tombstone that moves to disk"))
+				w.onFiller(m, &gateway.Op{Kind: gateway.Del}, []byte("a tombstone that moves to disk"))
 				w.runFor(2 * second)
 				for _, key := range w.fillerKeys {
 					w.onFiller(m, new(use), key)
@@ -132,7 +132,7 @@ func TestDeletesOnDiskAreNotStarved(t *testing.T) {
 		mend()
 		w.runFor(2 * second)
 		for _, key := range w.fillerKeys {
-			w.onFiller(w.regions[1][0], &node.Op{Kind: node.Del}, key)
+			w.onFiller(w.regions[1][0], &gateway.Op{Kind: gateway.Del}, key)
 		}
 		w.runFor(freedWithin)
 		for _, m := range w.machines {
@@ -151,10 +151,10 @@ func TestAnAtomicDeleteNeedsNoHeadroom(t *testing.T) {
 		m.arenas[0].Charge(tightMemory)
 		defer m.arenas[0].Charge(-tightMemory)
 		w.runFor(100 * ms)
-		var outcome *node.Op
-		op := &node.Op{Kind: node.Atomic, Keys: w.fillerKeys, Done: func(op *node.Op) { outcome = op }}
+		var outcome *gateway.Op
+		op := &gateway.Op{Kind: gateway.Atomic, Keys: w.fillerKeys, Done: func(op *gateway.Op) { outcome = op }}
 		for _, key := range w.fillerKeys {
-			op.Changes = append(op.Changes, node.Change{Key: key, Delete: true})
+			op.Changes = append(op.Changes, gateway.Change{Key: key, Delete: true})
 		}
 		m.submit(op)
 		if w.runFor(100 * ms); outcome == nil || outcome.Err != nil {

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func plainRead(m *machine, keys ...int) *call {
-	return &call{m: m, keys: keys, session: newSession(), op: node.Op{Plain: true}}
+	return &call{m: m, keys: keys, session: newSession(), op: gateway.Op{Plain: true}}
 }
 
 // expectShows checks that a read of one key gives a write in so much time.
@@ -27,7 +27,7 @@ func TestAPlainReadShowsAWriteWhosePastOneReplicaHas(t *testing.T) {
 			w.awaitSpread(w.now + second)
 			w.runFor(second)
 			first, mend := w.regions[0][0], w.cutBetween(w.regions[0][1:], w.regions[1])
-			wrote := w.issue(node.Op{Kind: node.Set}, 1, first, w.set(w.regions[1][0], 0, newSession()), nil)
+			wrote := w.issue(gateway.Op{Kind: gateway.Set}, 1, first, w.set(w.regions[1][0], 0, newSession()), nil)
 			w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: w.askWithin(readWithin+cutWithin, wrote)})
 			w.expectShows(5*ms, plainRead(w.regions[0][i%3], 1), wrote)
 			mend()
@@ -45,7 +45,7 @@ func TestAPlainReadFromOutsideAScopeMissesNoWrite(t *testing.T) {
 		w.awaitSpread(w.now + second)
 		for range 10 {
 			m := pick(w.dice, w.regions[0]...)
-			wrote := w.issue(node.Op{Kind: node.Set, Plain: true}, 0, m, w.set(m, 1, newSession()), nil)
+			wrote := w.issue(gateway.Op{Kind: gateway.Set, Plain: true}, 0, m, w.set(m, 1, newSession()), nil)
 			w.askWithin(readWithin, wrote)
 			w.expectShows(readWithin, plainRead(m, 0), wrote)
 		}
@@ -58,11 +58,11 @@ func TestAPlainReadFromOutsideAScopeMissesNoWrite(t *testing.T) {
 		w.runFor(50 * ms)
 		beside := 1 + slices.IndexFunc(w.keys[1:], func(k key) bool { return k.shard == w.keys[0].shard })
 		past := w.set(m, beside, newSession())
-		wrote := w.issue(node.Op{Kind: node.Set, Plain: true}, 0, m, past, nil)
-		w.expect(node.ErrTryAgain, w.ask(wrote))
+		wrote := w.issue(gateway.Op{Kind: gateway.Set, Plain: true}, 0, m, past, nil)
+		w.expect(gateway.ErrTryAgain, w.ask(wrote))
 		w.expect(nil, w.ask(plainRead(m, 0)))
 		w.runFor(second)
-		wrote = w.issue(node.Op{Kind: node.Set, Plain: true}, 0, m, past, nil)
+		wrote = w.issue(gateway.Op{Kind: gateway.Set, Plain: true}, 0, m, past, nil)
 		w.askWithin(readWithin, wrote)
 		w.expectShows(readWithin, plainRead(m, 0), wrote)
 	})
@@ -79,10 +79,10 @@ func TestPlainCallsStayWithAScopesFirstRegionUntilItIsRetired(t *testing.T) {
 		}
 		w.runFor(second)
 		mend := w.cutBetween(w.regions[1], w.regions[2])
-		wrote := w.issue(node.Op{Kind: node.Set, Plain: true}, 0, m, newSession(), nil)
+		wrote := w.issue(gateway.Op{Kind: gateway.Set, Plain: true}, 0, m, newSession(), nil)
 		w.askWithin(second, wrote)
 		closing(true)
-		w.expect(node.ErrTryAgain, w.ask(plainRead(m, 0)))
+		w.expect(gateway.ErrTryAgain, w.ask(plainRead(m, 0)))
 		closing(false)
 		mend()
 		w.runFor(second)
@@ -97,7 +97,7 @@ func TestAPlainReadFromOutsideAScopeWaitsForNoMark(t *testing.T) {
 		w.propose(0, 1<<1)
 		w.awaitScopes()
 		w.runFor(second)
-		w.send(w.issueAtomic(node.Op{Kind: node.Atomic}, []int{0}, w.regions[2][0], newSession()), 0)
+		w.send(w.issueAtomic(gateway.Op{Kind: gateway.Atomic}, []int{0}, w.regions[2][0], newSession()), 0)
 		for range 8 {
 			w.askWithin(readWithin, plainRead(w.regions[0][0], 0))
 		}
@@ -112,7 +112,7 @@ func TestACountHasAWriteWhosePastOneReplicaHas(t *testing.T) {
 		first, mend := w.regions[0][0], w.cutBetween(w.regions[0][1:], w.regions[1])
 		moved := w.set(first, 1, w.set(w.regions[1][0], 0, newSession()))
 		w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: moved})
-		if count := w.await(w.regions[0][1], &node.Op{Kind: node.Count, Plain: true}); count.Err != nil || count.Cursor != 2 {
+		if count := w.await(w.regions[0][1], &gateway.Op{Kind: gateway.Count, Plain: true}); count.Err != nil || count.Cursor != 2 {
 			w.failf("%d keys were counted: %v", count.Cursor, count.Err)
 		}
 		mend()

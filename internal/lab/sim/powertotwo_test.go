@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -118,8 +118,8 @@ func (w *world) book(m *machine) {
 	for i := range stamp.Time(500) {
 		w.after(i*10*ms, func() {
 			m.enter()
-			m.node.Submit(&node.Op{Kind: node.Set, Keys: key, Done: func(first *node.Op) {
-				second := &node.Op{Kind: node.Set, Keys: key, Token: first.Token, Done: func(*node.Op) {}}
+			m.node.Submit(&gateway.Op{Kind: gateway.Set, Keys: key, Done: func(first *gateway.Op) {
+				second := &gateway.Op{Kind: gateway.Set, Keys: key, Token: first.Token, Done: func(*gateway.Op) {}}
 				w.after(0, func() {
 					m.enter()
 					m.node.Submit(second)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -47,7 +47,7 @@ func (w *world) claimAnOutage(down stamp.Time, readIn int) {
 	w.runFor(down)
 	claim := token.Token{Cluster: near.view.Cluster, Now: near.clock(), Visited: 3}
 	claim.Cut[1] = claim.Now
-	write := w.ask(w.forgedCall(near, &claim, node.Set, 0))
+	write := w.ask(w.forgedCall(near, &claim, gateway.Set, 0))
 	w.expect(nil, write)
 	startAll(far)
 	var readers []*call
@@ -109,7 +109,7 @@ func TestOneClockThatIsPutRightDelaysNoLost(t *testing.T) {
 		w.awaitReady()
 		w.machines[0].skew = 0
 		w.runFor(second)
-		w.expect(node.ErrLost, w.get(w.machines[0], 0, old))
+		w.expect(gateway.ErrLost, w.get(w.machines[0], 0, old))
 	})
 }
 
@@ -117,13 +117,13 @@ func TestPacingRefusesNoDelete(t *testing.T) {
 	flow(t, []int{3, 3}, smallSteps, func(w *world) {
 		narrow(pipesBetween(w.regions[0], w.regions[1]))
 		m, busy, deleted := w.machines[0], 0, 0
-		set := func(op *node.Op) {
-			if errors.Is(op.Err, node.ErrBusy) {
+		set := func(op *gateway.Op) {
+			if errors.Is(op.Err, gateway.ErrBusy) {
 				busy++
 			}
 		}
-		del := func(op *node.Op) {
-			if deleted++; errors.Is(op.Err, node.ErrBusy) {
+		del := func(op *gateway.Op) {
+			if deleted++; errors.Is(op.Err, gateway.ErrBusy) {
 				w.failf("refused: %v", op.Err)
 			}
 		}
@@ -131,9 +131,9 @@ func TestPacingRefusesNoDelete(t *testing.T) {
 			if i > 50_000 {
 				w.failf("only %d writes got BUSY", busy)
 			}
-			m.submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Append(nil, i)}, Value: make([]byte, 100), Done: set})
+			m.submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{fmt.Append(nil, i)}, Value: make([]byte, 100), Done: set})
 			if i%100 == 0 {
-				m.submit(&node.Op{Kind: node.Del, Keys: [][]byte{fmt.Append(nil, i/100)}, Done: del})
+				m.submit(&gateway.Op{Kind: gateway.Del, Keys: [][]byte{fmt.Append(nil, i/100)}, Done: del})
 			}
 			w.runFor(100)
 		}
@@ -152,7 +152,7 @@ func TestAnEvictingNodeKeepsItsLimitWhileItCopies(t *testing.T) {
 		copier := w.machines[2]
 
 		for i := range 200 {
-			w.machines[0].submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Append(nil, i)}, Value: make([]byte, fillerBytes), Done: func(*node.Op) {}})
+			w.machines[0].submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{fmt.Append(nil, i)}, Value: make([]byte, fillerBytes), Done: func(*gateway.Op) {}})
 			w.runFor(10 * ms)
 		}
 		w.runFor(second)
@@ -178,7 +178,7 @@ func TestAFillThatFollowsAnUnheardLossIsNotHidden(t *testing.T) {
 			miss := &call{m: far, keys: []int{key}, session: newSession()}
 			w.finalCall(miss)
 			missed := w.moment()
-			return w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, key, far, miss.session, &missed))
+			return w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, key, far, miss.session, &missed))
 		}
 		away := w.regions[1][2:] // so the inquest cannot clear the group
 		stopAll(away)
@@ -206,15 +206,15 @@ func TestAFillLosesToASetFromTheInstantOfItsDelete(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.runFor(second)
-		del, set := w.issue(node.Op{Kind: node.Del}, 0, m, newSession(), nil), w.issue(node.Op{Kind: node.Set}, 0, m, newSession(), nil)
+		del, set := w.issue(gateway.Op{Kind: gateway.Del}, 0, m, newSession(), nil), w.issue(gateway.Op{Kind: gateway.Set}, 0, m, newSession(), nil)
 		w.finalCall(del, set)
-		miss := &node.Op{Keys: [][]byte{w.keys[0].name}, Token: del.op.Token, Load: new(wire.LoadOptions), Done: func(*node.Op) {}}
+		miss := &gateway.Op{Keys: [][]byte{w.keys[0].name}, Token: del.op.Token, Load: new(wire.LoadOptions), Done: func(*gateway.Op) {}}
 		m.submit(miss)
 		if w.runFor(10 * ms); miss.Results[0].Ticket.Miss == nil {
 			w.failf("the read did not come between the two writes")
 		}
 		missed := w.moment()
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.Results[0].Ticket}, 0, m, del.session, &missed)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.Results[0].Ticket}, 0, m, del.session, &missed)))
 		w.runFor(second)
 		if got := w.get(m, 0, set.session).got[0]; got != set.write.number {
 			w.failf("got w%d in place of the set", got)
@@ -228,9 +228,9 @@ func TestAWriteFromBeforeItsSessionsEraIsRefusedWhereThatIsUnheard(t *testing.T)
 		m := w.machines[0]
 		w.runFor(second)
 		era := m.clock() - 50*ms
-		for i, want := range []error{node.ErrBadID, nil} {
+		for i, want := range []error{gateway.ErrBadID, nil} {
 			id := era - 1 + stamp.Time(i)
-			op := &node.Op{Kind: node.Set, Keys: [][]byte{[]byte("fare")}, ID: stamp.Version{Time: id}, Done: func(*node.Op) {}}
+			op := &gateway.Op{Kind: gateway.Set, Keys: [][]byte{[]byte("fare")}, ID: stamp.Version{Time: id}, Done: func(*gateway.Op) {}}
 			op.Token = token.Token{Cluster: m.view.Cluster, Era: era}
 			m.submit(op)
 			if w.runFor(100 * ms); !errors.Is(op.Err, want) {
@@ -245,7 +245,7 @@ func TestAQuickRecoveryHidesAValueWhoseVersionLeads(t *testing.T) {
 	direct(t, Disaster, []int{3, 3}, overlookCuts, func(w *world) {
 		m := w.regions[0][0]
 		w.runFor(second)
-		leading := node.Op{Kind: node.Set, ID: stamp.Version{Time: m.clock() + 245*ms}}
+		leading := gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: m.clock() + 245*ms}}
 		w.expect(nil, w.ask(w.issue(leading, fare, m, newSession(), nil)))
 		w.runFor(30 * ms)
 		mend := w.isolateRegion(0)

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -42,7 +42,7 @@ func TestAFarWriteWaitsForAPastThatTakesALongerWay(t *testing.T) {
 		for range 20 {
 			s := w.set(w.regions[1][0], 1, newSession())
 			w.runFor(3 * ms)
-			w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: w.idAt(0)}, 0, w.regions[2][0], s, nil)))
+			w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 0, w.regions[2][0], s, nil)))
 		}
 	})
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
@@ -19,7 +19,7 @@ func TestAReplicaThatResumesShowsNoWriteThatTwoMachinesCanLose(t *testing.T) {
 		for _, m := range w.machines[:2] {
 			m.disk.slowTill, m.disk.slowSync = w.now+second, second
 		}
-		write := w.issue(node.Op{Kind: node.Set}, fare, holder, newSession(), nil)
+		write := w.issue(gateway.Op{Kind: gateway.Set}, fare, holder, newSession(), nil)
 		w.send(write, 0)
 		w.runFor(30 * ms)
 		w.edit(0, func(region *topology.Region) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -28,7 +28,7 @@ func (w *world) readThroughSoon(key int, s session) {
 }
 
 func (w *world) readThrough(m *machine, key int, s session) {
-	op := &node.Op{Kind: node.Get, Keys: [][]byte{slices.Clone(w.keys[key].name)}, ReadsThrough: true}
+	op := &gateway.Op{Kind: gateway.Get, Keys: [][]byte{slices.Clone(w.keys[key].name)}, ReadsThrough: true}
 	if w.percent(50) {
 		op.Load = &wire.LoadOptions{Absences: true}
 	}
@@ -36,7 +36,7 @@ func (w *world) readThrough(m *machine, key int, s session) {
 	if op.Token, err = token.Parse([]byte(s.token)); err != nil {
 		w.failf("bad token: %v", err)
 	}
-	op.Done = func(*node.Op) {
+	op.Done = func(*gateway.Op) {
 		if op.Err != nil {
 			return
 		}

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -40,7 +40,7 @@ func TestALossThatHidesValuesEndsItsWritersSession(t *testing.T) {
 					w.runFor(second)
 				}
 				w.expectState(doomed[0], replica.Active)
-				w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, spared, writer, nil)))
+				w.expect(gateway.ErrLost, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, sparedKey, spared, writer, nil)))
 				w.set(spared, sparedKey, newSession())
 			})
 		})
@@ -71,7 +71,7 @@ func TestALossHidesNothingThatWasWrittenWhileItsGroupWasDown(t *testing.T) {
 		w.awaitState(east[0], replica.Active)
 		mend := w.isolateRegion(0)
 		w.runFor(second)
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, 2, west, newSession(), nil)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: id}, 2, west, newSession(), nil)))
 		mend()
 		startAll(away)
 		w.runFor(5 * second)
@@ -143,13 +143,13 @@ func TestALossElsewhereEndsNoSessionThatNeededNothingOfIt(t *testing.T) {
 				resident = read.session
 			}
 			loser = w.get(home, sparedKey, loser).session
-			w.expect(node.ErrLost, w.get(home, doomedKey, loser))
+			w.expect(gateway.ErrLost, w.get(home, doomedKey, loser))
 		}
 		stopAll(w.regions[0])
 		startAll(w.regions[0])
 		w.awaitReady()
 		w.runFor(second)
 		loser = w.get(home, sparedKey, loser).session
-		w.expect(node.ErrLost, w.get(home, doomedKey, loser))
+		w.expect(gateway.ErrLost, w.get(home, doomedKey, loser))
 	})
 }

@@ -3,15 +3,15 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // fillBriefly makes a fill, and waits until it has expired.
 func (h *handler) fillBriefly(wait stamp.Time) {
-	miss := h.do(&node.Op{Load: new(wire.LoadOptions)}, nil)
-	h.do(&node.Op{Kind: node.Fill, Ticket: miss.Results[0].Ticket, Value: []byte("row"), TTL: 2 * ms}, nil)
+	miss := h.do(&gateway.Op{Load: new(wire.LoadOptions)}, nil)
+	h.do(&gateway.Op{Kind: gateway.Fill, Ticket: miss.Results[0].Ticket, Value: []byte("row"), TTL: 2 * ms}, nil)
 	h.runFor(wait)
 }
 
@@ -41,7 +41,7 @@ func TestFillsHideNoLaterMessageOfTheSameTime(t *testing.T) {
 		h.write(next, 0, "", nil)
 		for range 3 {
 			h.fillBriefly(100 * ms)
-			h.write(first, 0, "old", node.ErrStale)
+			h.write(first, 0, "old", gateway.ErrStale)
 		}
 	})
 }

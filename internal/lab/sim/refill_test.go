@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
@@ -15,7 +15,7 @@ func TestAFillThatIsSentAgainKeepsItsPlace(t *testing.T) {
 		w.runFor(second)
 		miss := &call{m: m, keys: []int{0}, session: newSession()}
 		w.finalCall(miss)
-		missed, op := w.moment(), node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}
+		missed, op := w.moment(), gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}
 		var fills []*call
 		for range 2 {
 			fills = append(fills, w.ask(w.issue(op, 0, m, miss.session, &missed)))
@@ -48,9 +48,9 @@ func TestAFillThatIsDroppedStillGivesItsRevision(t *testing.T) {
 		missed := w.moment()
 		mend()
 		w.runFor(900 * ms)
-		newer := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: misses[0].op.Results[0].Ticket, Revision: 3}, 0, m, misses[0].session, &missed))
+		newer := w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: misses[0].op.Results[0].Ticket, Revision: 3}, 0, m, misses[0].session, &missed))
 		w.expect(nil, newer)
-		w.expect(node.ErrStale, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: misses[1].op.Results[0].Ticket, Revision: 2}, 0, m, newer.session, &missed)))
+		w.expect(gateway.ErrStale, w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: misses[1].op.Results[0].Ticket, Revision: 2}, 0, m, newer.session, &missed)))
 	})
 }
 
@@ -63,7 +63,7 @@ func TestALateCopyOfAFillDoesNotEraseTheFirst(t *testing.T) {
 		w.runFor(2 * second)
 		miss := &call{m: m, keys: []int{0}, session: newSession()}
 		w.finalCall(miss)
-		missed, op := w.moment(), node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket, Revision: 3}
+		missed, op := w.moment(), gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket, Revision: 3}
 		fill := w.ask(w.issue(op, 0, m, miss.session, &missed))
 		mend()
 		w.runFor(900 * ms)
@@ -78,8 +78,8 @@ func TestALateCopyOfAFillDoesNotEraseTheFirst(t *testing.T) {
 func TestARevisionCountsOnlyForAsLongAsAStandbyMayLag(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
-		do := func(op node.Op) *node.Op {
-			op.Keys, op.Done = numberedKey(0), func(*node.Op) {}
+		do := func(op gateway.Op) *gateway.Op {
+			op.Keys, op.Done = numberedKey(0), func(*gateway.Op) {}
 			m.enter()
 			m.node.Submit(&op)
 			m.leave()
@@ -87,16 +87,16 @@ func TestARevisionCountsOnlyForAsLongAsAStandbyMayLag(t *testing.T) {
 			return &op
 		}
 		fillLower := func(want error) {
-			miss := do(node.Op{Kind: node.Get, Load: &wire.LoadOptions{Prefix: []byte("new")}})
-			fill := do(node.Op{Kind: node.Fill, Token: miss.Token, Ticket: miss.Results[0].Ticket, Value: []byte("new"), Revision: 900})
+			miss := do(gateway.Op{Kind: gateway.Get, Load: &wire.LoadOptions{Prefix: []byte("new")}})
+			fill := do(gateway.Op{Kind: gateway.Fill, Token: miss.Token, Ticket: miss.Results[0].Ticket, Value: []byte("new"), Revision: 900})
 			if !errors.Is(fill.Err, want) {
 				w.failf("the fill got %v, not %v", fill.Err, want)
 			}
 		}
 		w.runFor(second)
-		do(node.Op{Kind: node.Set, Value: []byte("old"), Revision: 1000})
+		do(gateway.Op{Kind: gateway.Set, Value: []byte("old"), Revision: 1000})
 		w.runFor(wire.StandbyLag - 5*second)
-		fillLower(node.ErrStale)
+		fillLower(gateway.ErrStale)
 		w.runFor(5 * second)
 		fillLower(nil)
 	})

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -131,7 +131,7 @@ func TestFillsLandAfterARegionIsSealed(t *testing.T) {
 		m := w.machines[0]
 		w.keys[0].fills = true
 		w.set(m, 0, newSession())
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, m, newSession(), nil)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Del, Plain: true}, 0, m, newSession(), nil)))
 		// The run ends with a fill of this key that has no rival.
 	})
 }
@@ -183,9 +183,9 @@ func TestABacklogKeepsTheWriteThatSpoilsAFill(t *testing.T) {
 		near, far := w.regions[0][0], w.regions[1][0]
 		w.keys[0].deletes, w.keys[0].fills = true, true
 		ahead := stamp.Version{Time: w.now + w.offset + 240*ms, Rand: 1}
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del, ID: ahead}, 0, near, newSession(), nil)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Del, ID: ahead}, 0, near, newSession(), nil)))
 		w.runFor(150 * ms)
-		fresh := w.ask(&call{m: far, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+		fresh := w.ask(&call{m: far, keys: []int{0}, session: newSession(), op: gateway.Op{Plain: true}})
 		miss := &call{m: far, keys: []int{0}, session: fresh.session}
 		w.finalCall(miss)
 		missed := w.moment()
@@ -197,7 +197,7 @@ func TestABacklogKeepsTheWriteThatSpoilsAFill(t *testing.T) {
 			p.lag = 400 * ms
 			defer func() { p.lag = 0 }()
 		}
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, far, miss.session, &missed)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, 0, far, miss.session, &missed)))
 		for range 10 {
 			w.runFor(20 * ms)
 			w.get(far, 0, wrote)

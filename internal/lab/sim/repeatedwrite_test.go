@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The third replica acknowledges a second delivery, since it has stored the first. The one that logged
@@ -15,7 +15,7 @@ func TestAPlainReadSeesAWriteThatOnlyARedeliveryAcknowledged(t *testing.T) {
 		w.writeAll(logger[0])
 		w.runFor(3 * second)
 
-		op := node.Op{Kind: node.Set}
+		op := gateway.Op{Kind: gateway.Set}
 		handler := newSession()
 		handler.handling = w.newMessage(new(newSession()))
 		op.SetStep(handler.handling.stamp, 0)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -24,7 +24,7 @@ func (w *world) reside(machines []*machine) (stop func()) {
 		}
 		c, began := &call{m: m, keys: []int{0, 1, 2, 3}[w.IntN(4):], session: s}, w.now
 		if w.percent(30) {
-			c = w.issue(node.Op{Kind: node.Set}, w.IntN(4), m, s, nil)
+			c = w.issue(gateway.Op{Kind: gateway.Set}, w.IntN(4), m, s, nil)
 		}
 		c.then = func(c *call) {
 			if answered++; c.op.Err != nil || w.now-began > readWithin {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The sound region's cut rests in the outage of which the restored one has told it.
@@ -26,8 +26,8 @@ func TestARegionServesWhileARestoredOneAwaitsNodes(t *testing.T) {
 		w.cutPipes(500*ms, pipesBetween(slices.Concat(w.regions[0], w.regions[2]), restored)...) // it speaks before it hears
 		w.runFor(4 * second)
 		for _, m := range w.regions[0] {
-			read := w.must(sound, "price", node.Op{Kind: node.Get})
-			w.must(m, "price", node.Op{Kind: node.Get, Token: read.Token})
+			read := w.must(sound, "price", gateway.Op{Kind: gateway.Get})
+			w.must(m, "price", gateway.Op{Kind: gateway.Get, Token: read.Token})
 		}
 		startAll(w.regions[2][:1])
 	})

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -15,7 +15,7 @@ func (w *world) retain(m *machine, end stamp.Time) {
 	}
 	m.whenRunning(func() {
 		m.enter()
-		m.submit(&node.Op{Kind: node.Retain, Done: func(*node.Op) {}})
+		m.submit(&gateway.Op{Kind: gateway.Retain, Done: func(*gateway.Op) {}})
 		m.leave()
 	})
 	w.after(100*ms, func() { w.retain(m, end) })
@@ -37,7 +37,7 @@ func TestALeaseKeepsDeletesInEveryRegionUntilItLapses(t *testing.T) {
 				near, far := w.regions[0][0], w.regions[1][0]
 				w.runFor(second)
 				w.retain(near, w.now+7*second)
-				w.must(far, "deleted", node.Op{Kind: node.Del})
+				w.must(far, "deleted", gateway.Op{Kind: gateway.Del})
 				fault(w)
 				w.runFor(6 * second)
 				for _, m := range []*machine{near, far} {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -18,7 +18,7 @@ func (c *client) retime(key int) bool {
 	if w.retimings == 0 || !w.percent(w.retimings) || len(w.history.Retimings) == oracle.MaxWrites {
 		return false
 	}
-	op := node.Op{Kind: node.Expire, Plain: w.percent(max(w.plain, 50))}
+	op := gateway.Op{Kind: gateway.Expire, Plain: w.percent(max(w.plain, 50))}
 	if w.percent(85) {
 		op.Deadline = w.now + w.offset + w.spread(ms, pick(w.dice, w.length, 20*second))
 	}
@@ -59,7 +59,7 @@ func (w *world) writeWait() stamp.Time {
 func (w *world) targetWithin(c *call) stamp.Time {
 	within := readWithin + w.writeWait()
 	if c.op.Far {
-		within += node.FarLimit
+		within += gateway.FarLimit
 	}
 	if w.strained {
 		within += queueWithin
@@ -70,7 +70,7 @@ func (w *world) targetWithin(c *call) stamp.Time {
 // overdue reports whether a read or an Expire that has just ended took too long. Once that
 // has its target it touches nothing else, and may queue or be paced by each replica.
 func (w *world) overdue(c *call) bool {
-	if c.op.Kind != node.Expire {
+	if c.op.Kind != gateway.Expire {
 		return c.late(w.now)
 	}
 	return w.now-c.start > w.targetWithin(c)+w.writeWait()+writeQueueWithin+topology.Replicas*nodeview.MaxHold

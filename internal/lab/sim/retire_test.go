@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // shows fails the run unless a read got these writes.
@@ -21,7 +21,7 @@ func (w *world) refill(m *machine, key int, s session) {
 	miss := w.ask(&call{m: m, keys: []int{key}, session: s, final: true})
 	w.shows(miss, -1)
 	missed := w.moment()
-	fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, key, m, miss.session, &missed))
+	fill := w.ask(w.issue(gateway.Op{Kind: gateway.Fill, Ticket: miss.op.Results[0].Ticket}, key, m, miss.session, &missed))
 	w.expect(nil, fill)
 	w.shows(w.get(m, key, fill.session), fill.write.number)
 }
@@ -43,9 +43,9 @@ func TestWhatDependsOnAGoneRegionsLostWriteIsNeverShown(t *testing.T) {
 			w.runFor(300 * ms)
 		}
 		for _, m := range survivors {
-			w.expect(node.ErrLost, w.get(m, hold, booking))
+			w.expect(gateway.ErrLost, w.get(m, hold, booking))
 		}
-		w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, 3, home, booking, nil)))
+		w.expect(gateway.ErrLost, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 3, home, booking, nil)))
 		w.refill(home, seat, newSession())
 		rebooked := w.set(home, hold, newSession())
 		w.runFor(second)
@@ -78,7 +78,7 @@ func TestASealWaitsForEveryReplica(t *testing.T) {
 		w.lostRegion = 1 << 2
 		w.retire()
 		w.runFor(12 * second)
-		w.expect(node.ErrTryAgain, w.get(w.regions[0][1], 0, wrote))
+		w.expect(gateway.ErrTryAgain, w.get(w.regions[0][1], 0, wrote))
 		mend()
 		w.runFor(sealWithin)
 		w.shows(w.get(w.regions[0][1], 0, wrote), w.lastWrite())

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -38,7 +39,7 @@ func keepAtTheCoordinator(w *world, power, earlier bool, away stamp.Time) {
 	if earlier { // its commit shows that the restored disk is old
 		s = w.set(coordinator, hold, s)
 	}
-	wrote := w.ask(w.issue(node.Op{Kind: node.Set}, fare, coordinator, s, nil))
+	wrote := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, fare, coordinator, s, nil))
 	w.expect(nil, wrote)
 	if coordinator.stop(ms); power {
 		coordinator.cutPower(0)
@@ -47,7 +48,7 @@ func keepAtTheCoordinator(w *world, power, earlier bool, away stamp.Time) {
 	restored.disk.copied = w.percent(50)
 	startAll([]*machine{restored, stale})
 	w.after(away, coordinator.start)
-	w.readBack(wrote, away+3*second, node.ErrTryAgain, node.ErrLost)
+	w.readBack(wrote, away+3*second, gateway.ErrTryAgain, gateway.ErrLost)
 	w.expectEverywhere(wrote)
 }
 
@@ -75,7 +76,7 @@ func TestARestoreThatDestroysNothingLosesNoSession(t *testing.T) {
 				writes, mend, mendThird := w.restoreBehindACut(ran)
 				mendThird() // its audit may end before the others find the fork
 				w.after(pick(w.dice, 0, w.between(0, 600*ms)), mend)
-				w.readBack(writes[1], 5*second, node.ErrTryAgain)
+				w.readBack(writes[1], 5*second, gateway.ErrTryAgain)
 				w.expectEverywhere(writes...)
 			})
 		})
@@ -90,7 +91,7 @@ func (w *world) restoreBehindACut(ran stamp.Time) (writes []*call, mend, mendThi
 	w.takeBackup(east)
 	w.awaitReady()
 	w.runFor(ran + w.between(0, second))
-	wrote := w.ask(w.issue(node.Op{Kind: node.Set}, fare, east[0], w.setSoon(east[0], fare).session, nil))
+	wrote := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, fare, east[0], w.setSoon(east[0], fare).session, nil))
 	w.runFor(200 * ms)
 	mend, mendThird = w.cutBetween(east[:2], w.regions[1]), w.cutBetween(east[2:], w.regions[1])
 	w.restoreWhole(east)

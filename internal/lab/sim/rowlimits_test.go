@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -16,11 +16,11 @@ func TestAWriteThatAFillHasSteppedOverEndsThatFill(t *testing.T) {
 		m := w.machines[0]
 		w.runFor(second)
 		id := stamp.Version{Time: m.clock(), Rand: 1}
-		del := w.must(m, "price", node.Op{Kind: node.Del, ID: id})
-		miss := w.must(m, "price", node.Op{Kind: node.Get, Load: new(wire.LoadOptions), Token: del.Token})
-		w.must(m, "price", node.Op{Kind: node.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
-		w.must(m, "price", node.Op{Kind: node.Set, Value: []byte("455"), ID: id.Plus(2)})
-		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true}).Results[0]; got.Found && string(got.Value) != "455" {
+		del := w.must(m, "price", gateway.Op{Kind: gateway.Del, ID: id})
+		miss := w.must(m, "price", gateway.Op{Kind: gateway.Get, Load: new(wire.LoadOptions), Token: del.Token})
+		w.must(m, "price", gateway.Op{Kind: gateway.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+		w.must(m, "price", gateway.Op{Kind: gateway.Set, Value: []byte("455"), ID: id.Plus(2)})
+		if got := w.must(m, "price", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0]; got.Found && string(got.Value) != "455" {
 			w.failf("the key has %q", got.Value)
 		}
 		w.expectThrough(m, w.loadRow(m, "price", "455").Token, "455")
@@ -35,7 +35,7 @@ func TestAnAtomicWriteThatIsFinishedBehindACutNeverReplacesALaterFill(t *testing
 		defer mendEntry()
 		w.runFor(50 * ms)
 		mend := w.isolateRegion(1)
-		fill := w.missAndFill(holder, w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, holder, newSession(), nil)))
+		fill := w.missAndFill(holder, w.ask(w.issue(gateway.Op{Kind: gateway.Del, Plain: true}, 0, holder, newSession(), nil)))
 		w.runFor(2 * second)
 		if w.get(holder, 0, fill.session).got[0] != fill.write.number {
 			w.failf("the fill is gone before the healing")

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 const salvageLimit = 2 << 20
@@ -63,7 +63,7 @@ func TestNoPurgeOvertakesASalvage(t *testing.T) {
 		mendRest, mendPeers := w.cutBetween(rest, far), w.cutBetween(source, rest)
 		var deletes []*call
 		for key := range w.keys {
-			deletes = append(deletes, w.ask(w.issue(node.Op{Kind: node.Del}, key, far[0], newSession(), nil)))
+			deletes = append(deletes, w.ask(w.issue(gateway.Op{Kind: gateway.Del}, key, far[0], newSession(), nil)))
 		}
 		w.runFor(300 * ms)
 		mendSource := w.cutBetween(source, far)

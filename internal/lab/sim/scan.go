@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -19,7 +19,7 @@ func (w *world) scan(m *machine) {
 		return
 	}
 	from := w.cursorAt(m, first)
-	c := &call{m: m, session: newSession(), op: node.Op{Kind: node.Scan, Plain: true, Cursor: from}}
+	c := &call{m: m, session: newSession(), op: gateway.Op{Kind: gateway.Scan, Plain: true, Cursor: from}}
 	c.then = func(*call) {
 		if c.op.Err == nil && w.scopes() == table {
 			w.judgeScan(c, from)
@@ -34,14 +34,14 @@ func (w *world) lists(m *machine, key int) bool {
 }
 
 func (w *world) cursorAt(m *machine, key int) uint64 {
-	return node.ScanCursor(w.shardAt(m, key), table.Position(keyspace.Hash(w.keys[key].name)))
+	return gateway.ScanCursor(w.shardAt(m, key), table.Position(keyspace.Hash(w.keys[key].name)))
 }
 
 // judgeScan takes each key that the step passed over as a plain read's miss.
 func (w *world) judgeScan(c *call, from uint64) {
 	w.count("scans checked")
 	for k := range w.keys {
-		listed := slices.ContainsFunc(c.op.Results, func(r node.Result) bool { return bytes.Equal(r.Value, w.keys[k].name) })
+		listed := slices.ContainsFunc(c.op.Results, func(r gateway.Result) bool { return bytes.Equal(r.Value, w.keys[k].name) })
 		at := w.cursorAt(c.m, k)
 		inRange := w.lists(c.m, k) && at >= from && (at < c.op.Cursor || c.op.Cursor == 0)
 		switch {

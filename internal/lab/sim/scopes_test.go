@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -44,7 +44,7 @@ func TestAFarSnapshotOfABusyKeyEnds(t *testing.T) {
 		for i := range stamp.Time(150) {
 			w.after(i*10*ms, func() {
 				id := stamp.Version{Time: here[0].clock() + lead, Rand: w.Uint64()}
-				w.send(w.issue(node.Op{Kind: node.Set, ID: id}, 1, here[0], newSession(), nil), 0)
+				w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: id}, 1, here[0], newSession(), nil), 0)
 			})
 		}
 		w.runFor(100 * ms)
@@ -73,7 +73,7 @@ func TestANodeThatMissedAChangeOfScopeRefusesNoAtomicWriteForGood(t *testing.T) 
 			direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
 				entry := w.regions[0][3]
 				write := func(keys ...int) *call {
-					return w.ask(w.issueAtomic(node.Op{Kind: node.Atomic}, keys, entry, newSession()))
+					return w.ask(w.issueAtomic(gateway.Op{Kind: gateway.Atomic}, keys, entry, newSession()))
 				}
 				w.propose(0, 3)
 				w.awaitScopes()
@@ -83,11 +83,11 @@ func TestANodeThatMissedAChangeOfScopeRefusesNoAtomicWriteForGood(t *testing.T) 
 				w.propose(1, 3)
 				w.runFor(back - 10*ms - w.now)
 				if early := write(0, 1); early.op.Err != nil { // it may have read the new table first
-					w.expect(node.ErrTryAgain, early)
+					w.expect(gateway.ErrTryAgain, early)
 				}
 				w.runFor(4 * second)
 				w.expect(nil, write(0, 1))
-				w.expect(node.ErrAcrossScopes, write(0, 2))
+				w.expect(gateway.ErrAcrossScopes, write(0, 2))
 			})
 		})
 	}
@@ -99,7 +99,7 @@ func TestAFarSnapshotOfAMarkedKeyEnds(t *testing.T) {
 	direct(t, Chaos, []int{6, 3, 3}, func(p *plan) { p.shards = 16 }, func(w *world) {
 		const trip = 140 * ms
 		m, hot := w.regions[0][0], []byte("load:z")
-		submit := func(op *node.Op) { // of keys that the oracle knows nothing of
+		submit := func(op *gateway.Op) { // of keys that the oracle knows nothing of
 			m.whenRunning(func() {
 				m.enter()
 				m.node.Submit(op)
@@ -112,13 +112,13 @@ func TestAFarSnapshotOfAMarkedKeyEnds(t *testing.T) {
 		w.set(m, 0, newSession())
 		for i := range 6 * trip / (2 * ms) {
 			w.after(i*2*ms, func() {
-				changes := []node.Change{{Key: fmt.Appendf(nil, "load:%d", i), Value: hot}, {Key: hot, Value: hot}}
-				submit(&node.Op{Kind: node.Atomic, Changes: changes, Done: func(*node.Op) {}})
+				changes := []gateway.Change{{Key: fmt.Appendf(nil, "load:%d", i), Value: hot}, {Key: hot, Value: hot}}
+				submit(&gateway.Op{Kind: gateway.Atomic, Changes: changes, Done: func(*gateway.Op) {}})
 			})
 		}
 		w.runFor(100 * ms)
 		done := false
-		read := &node.Op{Kind: node.Get, Keys: [][]byte{slices.Clone(w.keys[0].name), hot}, Done: func(*node.Op) { done = true }}
+		read := &gateway.Op{Kind: gateway.Get, Keys: [][]byte{slices.Clone(w.keys[0].name), hot}, Done: func(*gateway.Op) { done = true }}
 		submit(read)
 		w.runFor(5 * trip)
 		if !done || read.Err != nil || !read.Results[0].Found || !read.Results[1].Found {

@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/waypoint-cache/waypoint/internal/protocol/node"
+import "github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 
 // scout starts a session whose token holds nothing but what one read showed it,
 // and at once tries that token around the region. A long session's token is soon
@@ -12,7 +12,7 @@ func (w *world) scout(m *machine) {
 	if w.percent(10) {
 		w.scan(m)
 	}
-	first := &call{m: m, keys: w.someKeys(w.IntN(len(w.keys))), session: newSession(), op: node.Op{Plain: w.percent(w.plain)}}
+	first := &call{m: m, keys: w.someKeys(w.IntN(len(w.keys))), session: newSession(), op: gateway.Op{Plain: w.percent(w.plain)}}
 	first.then = func(*call) {
 		if first.op.Err != nil || first.session.past.Writes.Len() == 0 {
 			return

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -158,11 +158,11 @@ func (s *script) call(t *testing.T, d *datadriven.TestData) string {
 	switch {
 	case d.Cmd == "del":
 		s.w.keys[c.keys[0]].deletes = true
-		c = s.w.issue(node.Op{Kind: node.Del}, c.keys[0], c.m, c.session, nil)
+		c = s.w.issue(gateway.Op{Kind: gateway.Del}, c.keys[0], c.m, c.session, nil)
 	case len(values) == 1:
-		c = s.w.issue(node.Op{Kind: node.Set}, c.keys[0], c.m, c.session, nil)
+		c = s.w.issue(gateway.Op{Kind: gateway.Set}, c.keys[0], c.m, c.session, nil)
 	case len(values) > 1:
-		c = s.w.issueAtomic(node.Op{Kind: node.Atomic}, c.keys, c.m, c.session)
+		c = s.w.issueAtomic(gateway.Op{Kind: gateway.Atomic}, c.keys, c.m, c.session)
 	}
 	for i, value := range values {
 		s.values[c.write.parts()[i].number] = value

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 func TestALostHistoryThatLeadsTheClocksGetsLost(t *testing.T) {
@@ -22,7 +22,7 @@ func TestALostHistoryThatLeadsTheClocksGetsLost(t *testing.T) {
 				startAll(w.machines)
 				w.awaitReady()
 				w.runFor(verdictWithin)
-				w.expect(node.ErrLost, w.get(w.machines[0], fare, lost))
+				w.expect(gateway.ErrLost, w.get(w.machines[0], fare, lost))
 			})
 		})
 	}

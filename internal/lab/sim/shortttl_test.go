@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -17,7 +17,7 @@ func TestAWaitForTheFloorSpoilsNoID(t *testing.T) {
 		m := w.regions[0][0]
 		w.scopeBeyondOutsider()
 		left := w.set(w.regions[2][0], 0, newSession())
-		c := w.issue(node.Op{Kind: node.Set, TTL: ttl, ID: stamp.Version{Time: m.clock(), Rand: 1}}, 2, m, left, nil)
+		c := w.issue(gateway.Op{Kind: gateway.Set, TTL: ttl, ID: stamp.Version{Time: m.clock(), Rand: 1}}, 2, m, left, nil)
 		if w.expect(nil, w.ask(c)); c.op.TokenWait < ttl {
 			w.failf("it waited for only %v", c.op.TokenWait.Duration())
 		}

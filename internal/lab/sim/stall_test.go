@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -31,35 +31,35 @@ func earlyAndLate(t *testing.T, nodes []int, needsDating bool, script func(w *wo
 }
 
 func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
-	set := node.Op{Kind: node.Set, Plain: true}
+	set := gateway.Op{Kind: gateway.Set, Plain: true}
 	for name, c := range map[string]struct {
-		op node.Op
+		op gateway.Op
 		// The other node writes 455 so long into the stall, and 456 so long after it.
 		arrives, other, again stamp.Time
 		// A set gets err only if its session has read since the stall.
 		err  error
 		want string
 	}{
-		"abandoned":                {op: set, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"a delete":                 {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"an expiry":                {op: node.Op{Kind: node.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"with no round":            {op: node.Op{Kind: node.Set, SideBySide: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"abandoned":                {op: set, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
+		"a delete":                 {op: gateway.Op{Kind: gateway.Del, Plain: true}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
+		"an expiry":                {op: gateway.Op{Kind: gateway.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
+		"with no round":            {op: gateway.Op{Kind: gateway.Set, SideBySide: true}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
 		"sent after":               {op: set, arrives: 45 * ms, other: 5 * ms, want: "399"},
 		"of a key in use":          {op: set, other: 20 * ms, again: 15 * ms, want: "456"},
 		"of a key in less use":     {op: set, other: 20 * ms, again: 130 * ms, want: "456"},
-		"a delete of a key in use": {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, again: 30 * ms, want: "456"},
-		"with a short life":        {op: node.Op{Kind: node.Set, Plain: true, TTL: 20 * ms}, arrives: 10 * ms},
+		"a delete of a key in use": {op: gateway.Op{Kind: gateway.Del, Plain: true}, other: 20 * ms, again: 30 * ms, want: "456"},
+		"with a short life":        {op: gateway.Op{Kind: gateway.Set, Plain: true, TTL: 20 * ms}, arrives: 10 * ms},
 	} {
 		for session, hasRead := range map[string]bool{"": false, ", behind a read": true} {
 			t.Run(name+session, func(t *testing.T) {
 				var want error
-				if hasRead || c.op.Kind != node.Set {
+				if hasRead || c.op.Kind != gateway.Set {
 					want = c.err
 				}
 				earlyAndLate(t, []int{3}, want == nil && c.err != nil, func(w *world, warmUp stamp.Time) {
 					stalled, other, op := w.machines[0], w.machines[1], c.op
 					write := func(value string) {
-						other.submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*node.Op) {}})
+						other.submit(&gateway.Op{Kind: gateway.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*gateway.Op) {}})
 					}
 					w.runFor(warmUp)
 					stalled.pause()
@@ -75,12 +75,12 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 					}
 					done := w.do(stalled, "fare", op)
 					w.runFor(c.again + 100*ms)
-					if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != c.want {
+					if got := w.do(other, "fare", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Value; string(got) != c.want {
 						w.failf("the fare is %q, not %q", got, c.want)
 					}
 					if !errors.Is(done.Err, want) {
 						w.failf("the write gave %v, not %v", done.Err, want)
-					} else if done.Err == nil && op.Kind == node.Del && !done.Results[0].Found {
+					} else if done.Err == nil && op.Kind == gateway.Del && !done.Results[0].Found {
 						w.failf("the delete did not count its key")
 					}
 				})
@@ -90,10 +90,10 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
-	for name, op := range map[string]node.Op{
-		"a set":     {Kind: node.Set, Plain: true, Value: []byte("399")},
-		"a delete":  {Kind: node.Del, Plain: true},
-		"an expiry": {Kind: node.Expire, Plain: true, Deadline: 1},
+	for name, op := range map[string]gateway.Op{
+		"a set":     {Kind: gateway.Set, Plain: true, Value: []byte("399")},
+		"a delete":  {Kind: gateway.Del, Plain: true},
+		"an expiry": {Kind: gateway.Expire, Plain: true, Deadline: 1},
 	} {
 		for when, ago := range map[string]stamp.Time{"just before": 0, "settled": 200 * ms} {
 			t.Run(name+", "+when, func(t *testing.T) {
@@ -101,7 +101,7 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 					stalled, other, op := w.machines[0], w.machines[1], op
 					w.runFor(warmUp)
 					now, _ := other.node.Now()
-					if err := w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), ID: stamp.Version{Time: now + ago + 40*ms, Rand: 1}}).Err; err != nil {
+					if err := w.do(other, "fare", gateway.Op{Kind: gateway.Set, Value: []byte("455"), ID: stamp.Version{Time: now + ago + 40*ms, Rand: 1}}).Err; err != nil {
 						w.failf("the first write gave %v", err)
 					}
 					w.runFor(ago)
@@ -113,7 +113,7 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 						w.failf("the second write gave %v", err)
 					}
 					w.runFor(100 * ms)
-					if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != string(op.Value) {
+					if got := w.do(other, "fare", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Value; string(got) != string(op.Value) {
 						w.failf("the fare is %q, not %q", got, op.Value)
 					}
 				})
@@ -124,12 +124,12 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 
 func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
 	earlyAndLate(t, []int{3}, true, func(w *world, warmUp stamp.Time) {
-		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true, Value: []byte("399")}
+		stalled, set := w.machines[0], gateway.Op{Kind: gateway.Set, Plain: true, Value: []byte("399")}
 		w.runFor(warmUp)
 		stalled.pause()
 		set.ArrivedBy = stalled.mono()
 		w.after(20*ms, func() {
-			w.machines[1].submit(&node.Op{Kind: node.Set, Keys: [][]byte{[]byte("fare")}, Value: []byte("455"), Done: func(*node.Op) {}})
+			w.machines[1].submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{[]byte("fare")}, Value: []byte("455"), Done: func(*gateway.Op) {}})
 		})
 		w.runFor(60 * ms)
 		stalled.resume()
@@ -140,25 +140,25 @@ func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
 }
 
 func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
-	for name, op := range map[string]node.Op{
-		"an expiry": {Kind: node.Expire, Plain: true, TTL: 50 * ms},
-		"a set":     {Kind: node.Set, Plain: true, TTL: 50 * ms},
+	for name, op := range map[string]gateway.Op{
+		"an expiry": {Kind: gateway.Expire, Plain: true, TTL: 50 * ms},
+		"a set":     {Kind: gateway.Set, Plain: true, TTL: 50 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			earlyAndLate(t, []int{3}, false, func(w *world, warmUp stamp.Time) {
 				stalled, other, op := w.machines[0], w.machines[1], op
-				w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), TTL: 60 * second})
+				w.do(other, "fare", gateway.Op{Kind: gateway.Set, Value: []byte("455"), TTL: 60 * second})
 				w.runFor(warmUp)
 				stalled.pause()
 				op.ArrivedBy = stalled.mono()
 				w.after(20*ms, func() {
-					other.submit(&node.Op{Kind: node.Expire, Plain: true, Keys: [][]byte{[]byte("fare")}, Done: func(*node.Op) {}})
+					other.submit(&gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{[]byte("fare")}, Done: func(*gateway.Op) {}})
 				})
 				w.runFor(60 * ms)
 				stalled.resume()
 				err := w.do(stalled, "fare", op).Err
 				w.runFor(100 * ms)
-				if !w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Found {
+				if !w.do(other, "fare", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Found {
 					w.failf("the fare is gone, and the late write gave %v", err)
 				}
 			})
@@ -167,25 +167,25 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
 }
 
 func TestOnlyAWriteThatIsShownEndsAYield(t *testing.T) {
-	for name, kind := range map[string]node.Kind{"a set": node.Set, "a delete": node.Del} {
+	for name, kind := range map[string]gateway.Kind{"a set": gateway.Set, "a delete": gateway.Del} {
 		t.Run(name, func(t *testing.T) {
 			earlyAndLate(t, []int{3, 3}, false, func(w *world, warmUp stamp.Time) {
 				stalled, other, far := w.machines[0], w.machines[1], w.machines[3]
-				write := func(m *machine, op node.Op) {
-					op.Plain, op.Keys, op.Done = true, [][]byte{[]byte("fare")}, func(*node.Op) {}
+				write := func(m *machine, op gateway.Op) {
+					op.Plain, op.Keys, op.Done = true, [][]byte{[]byte("fare")}, func(*gateway.Op) {}
 					m.submit(&op)
 				}
 				w.runFor(warmUp)
 				stalled.pause()
-				late := node.Op{Kind: kind, Value: []byte("399"), ArrivedBy: stalled.mono()}
-				w.after(20*ms, func() { write(other, node.Op{Kind: node.Set, Value: []byte("455")}) })
+				late := gateway.Op{Kind: kind, Value: []byte("399"), ArrivedBy: stalled.mono()}
+				w.after(20*ms, func() { write(other, gateway.Op{Kind: gateway.Set, Value: []byte("455")}) })
 				w.runFor(60 * ms)
 				stalled.resume()
 				late.Token.Now = stalled.present() // or it would need no yield
 				write(stalled, late)
-				w.after(20*ms, func() { write(far, node.Op{Kind: node.Set, Value: []byte("456")}) })
+				w.after(20*ms, func() { write(far, gateway.Op{Kind: gateway.Set, Value: []byte("456")}) })
 				for range 200 {
-					if got := string(w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value); got != "455" && got != "456" {
+					if got := string(w.do(other, "fare", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Value); got != "455" && got != "456" {
 						w.failf("the fare is %q", got)
 					}
 					w.runFor(ms)

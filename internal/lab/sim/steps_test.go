@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 func TestOnlyLatenessFromSmallStepsIsExcused(t *testing.T) {
@@ -41,7 +41,7 @@ func writeDuringACut(w *world, keys int, staysCut bool) {
 	w.runFor(second)
 	mend, m := w.isolateRegion(0), w.machines[0]
 	for i := range keys {
-		m.submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Append(nil, i)}, Done: func(*node.Op) {}})
+		m.submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{fmt.Append(nil, i)}, Done: func(*gateway.Op) {}})
 	}
 	w.set(m, 0, newSession())
 	w.runFor(3 * second)

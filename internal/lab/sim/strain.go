@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -56,7 +56,7 @@ func (m *machine) restOfRound() stamp.Time {
 // Rounds are the node's own verdict, so they count only if it has lately had cause for them.
 func (c *call) late(now stamp.Time) bool {
 	if c.op.Far {
-		return now-c.start > node.FarLimit+readWithin+queueWithin
+		return now-c.start > gateway.FarLimit+readWithin+queueWithin
 	}
 	if c.m.round == 0 && c.m.roundsEnded <= c.start || c.m.waitedAt < c.start-strainLasts {
 		return now-c.start > readWithin

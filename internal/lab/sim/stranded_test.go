@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // Stories of sessions that have a late time of a scope's region as a cut begins.
@@ -12,7 +12,7 @@ import (
 // Some of the calls are answered well before the cut, and some by the scope just before it.
 func TestAFarCallerWritesOnWhereverACutBegins(t *testing.T) {
 	for cutOff := range 3 {
-		for name, kind := range map[string]node.Kind{"get": node.Get, "set": node.Set, "atomic": node.Atomic} {
+		for name, kind := range map[string]gateway.Kind{"get": gateway.Get, "set": gateway.Set, "atomic": gateway.Atomic} {
 			t.Run(fmt.Sprint(name, ", region ", cutOff), func(t *testing.T) {
 				direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) { w.callFarUntilCut(kind, cutOff) })
 			})
@@ -20,20 +20,20 @@ func TestAFarCallerWritesOnWhereverACutBegins(t *testing.T) {
 	}
 }
 
-func (w *world) callFarUntilCut(kind node.Kind, cutOff int) {
+func (w *world) callFarUntilCut(kind gateway.Kind, cutOff int) {
 	outsider := w.regions[0][0]
 	w.scopeBeyondOutsider()
 	var served []session
 	for i := range 24 {
-		op := node.Op{Kind: kind, Plain: i%2 == 0}
-		if !op.Plain && kind != node.Get {
+		op := gateway.Op{Kind: kind, Plain: i%2 == 0}
+		if !op.Plain && kind != gateway.Get {
 			op.ID = w.idAt(0)
 		}
 		c := &call{m: outsider, keys: []int{0}, session: newSession(), op: op}
 		switch kind {
-		case node.Set:
+		case gateway.Set:
 			c = w.issue(op, 0, outsider, newSession(), nil)
-		case node.Atomic:
+		case gateway.Atomic:
 			c = w.issueAtomic(op, []int{0}, outsider, newSession())
 		default:
 			w.set(w.regions[1+i%2][0], 0, newSession())
@@ -60,10 +60,10 @@ func TestAFarWriteToADyingRegionIsMadeAgainInTheScopesOther(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
 		outsider := w.regions[0][0]
 		w.scopeBeyondOutsider()
-		op := node.Op{Kind: node.Set, ID: w.idAt(0)}
+		op := gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}
 		w.after(20*ms, w.severLastRegion)
 		first := w.ask(w.issue(op, 0, outsider, newSession(), nil))
-		w.expect(node.ErrTryAgain, first)
+		w.expect(gateway.ErrTryAgain, first)
 		again := w.ask(&call{m: outsider, keys: first.keys, session: newSession(), op: op, write: first.write})
 		w.expect(nil, again)
 		w.set(outsider, 2, again.session)
@@ -145,7 +145,7 @@ func TestASessionWhosePastOnlyOneShardHasIsTurnedAwayInACut(t *testing.T) {
 		defer w.isolateRegion(0)()
 		w.set(west[3], 1, newSession())
 		w.runFor(second)
-		w.expect(node.ErrTryAgain, w.get(west[3], 1, left))
+		w.expect(gateway.ErrTryAgain, w.get(west[3], 1, left))
 		w.set(east[0], 0, left)
 	})
 }

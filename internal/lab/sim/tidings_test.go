@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -71,7 +71,7 @@ func TestAScopeThatMissedAGoneRegionsWriteShowsNoOlderValue(t *testing.T) {
 		w.lostRegion = 1 << 2
 		w.retire()
 		w.runFor(sealWithin)
-		w.expect(node.ErrLost, w.get(w.regions[1][0], 0, resident))
+		w.expect(gateway.ErrLost, w.get(w.regions[1][0], 0, resident))
 		w.shows(w.get(w.regions[1][0], 0, newSession()), -1)
 	})
 }
@@ -102,7 +102,7 @@ func TestAWriteThatARetirementLosesEndsItsWritersSession(t *testing.T) {
 		w.retire()
 		w.runFor(sealWithin)
 		for _, m := range w.machines[:6] {
-			w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, 1, m, writer, nil)))
+			w.expect(gateway.ErrLost, w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 1, m, writer, nil)))
 			w.set(m, 1, bystander)
 		}
 	})

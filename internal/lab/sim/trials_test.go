@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -30,17 +30,17 @@ func TestRefusedAtomicWritesLeaveFewMarks(t *testing.T) {
 				value[i] = byte(w.Uint64())
 			}
 			fillers = append(fillers, w.keyIn(1, "page"))
-			if errors.Is(w.await(m, &node.Op{Kind: node.Set, Keys: fillers[len(fillers)-1:], Value: value}).Err, node.ErrOOM) {
+			if errors.Is(w.await(m, &gateway.Op{Kind: gateway.Set, Keys: fillers[len(fillers)-1:], Value: value}).Err, gateway.ErrOOM) {
 				full++
 				w.runFor(200 * ms)
 			}
 		}
 		for i := range 200 {
-			op := &node.Op{Kind: node.Atomic, Plain: i%2 == 0, Changes: []node.Change{{Key: w.keyIn(0, "a"), Value: value}, {Key: w.keyIn(1, "z"), Value: value}}}
+			op := &gateway.Op{Kind: gateway.Atomic, Plain: i%2 == 0, Changes: []gateway.Change{{Key: w.keyIn(0, "a"), Value: value}, {Key: w.keyIn(1, "z"), Value: value}}}
 			if !op.Plain {
 				op.ID = stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()}
 			}
-			if err := w.await(m, op).Err; !errors.Is(err, node.ErrOOM) {
+			if err := w.await(m, op).Err; !errors.Is(err, gateway.ErrOOM) {
 				w.failf("write %d gave %v", i, err)
 			}
 		}
@@ -49,7 +49,7 @@ func TestRefusedAtomicWritesLeaveFewMarks(t *testing.T) {
 			w.failf("%d keys are left with marks", marked)
 		}
 		for _, key := range fillers {
-			w.await(m, &node.Op{Kind: node.Del, Keys: [][]byte{key}})
+			w.await(m, &gateway.Op{Kind: gateway.Del, Keys: [][]byte{key}})
 		}
 		w.runFor(second)
 	})

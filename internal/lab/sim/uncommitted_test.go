@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
 // The last replica logs a write whose past went with the other two. It commits that only
@@ -18,7 +18,7 @@ func TestAWriteThatARefoundingCommitsCountsAsADependent(t *testing.T) {
 				w.runFor(second)
 				mend := w.cutBetween(w.machines[:1], pair)
 				booking := w.set(pair[0], replacedKey, newSession())
-				w.send(w.issue(node.Op{Kind: node.Set, ID: w.idAt(0)}, dependentKey, last, booking, nil), 0)
+				w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, dependentKey, last, booking, nil), 0)
 				w.runFor(ms)
 				w.wipe(pair)
 				startAll(pair)

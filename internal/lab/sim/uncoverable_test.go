@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -17,10 +17,10 @@ func TestFewCallsWaitForAPastThatIsNotOnItsWay(t *testing.T) {
 				w.runFor(second)
 				const calls = 4000
 				m, keys, refused := w.machines[0], [][]byte{[]byte("fare")}, 0
-				forged := w.await(m, &node.Op{Kind: node.Set, Keys: keys}).Token
+				forged := w.await(m, &gateway.Op{Kind: gateway.Set, Keys: keys}).Token
 				alter(&forged)
 				for range calls {
-					m.submit(&node.Op{Keys: keys, Token: forged, Done: func(op *node.Op) {
+					m.submit(&gateway.Op{Keys: keys, Token: forged, Done: func(op *gateway.Op) {
 						if op.Refused() {
 							refused++
 						}

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
@@ -15,8 +15,8 @@ func (c *client) checkUnused(key int) {
 	}
 	m.whenRunning(func() {
 		acked := w.ackedBeside(m)
-		op := &node.Op{Kind: node.Get, Plain: true, Keys: [][]byte{slices.Clone(w.keys[key].name)}, Load: &wire.LoadOptions{Unused: true}}
-		op.Done = func(*node.Op) {
+		op := &gateway.Op{Kind: gateway.Get, Plain: true, Keys: [][]byte{slices.Clone(w.keys[key].name)}, Load: &wire.LoadOptions{Unused: true}}
+		op.Done = func(*gateway.Op) {
 			if op.Err != nil || op.Far || op.Results[0].Ticket.Miss == nil {
 				return
 			}

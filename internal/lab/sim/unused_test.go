@@ -5,14 +5,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
 // Stories of rows from a file, on keys that the oracle knows nothing of.
 
-func (w *world) askIfUnused(m *machine, key string) *node.Op {
-	return w.do(m, key, node.Op{Kind: node.Get, Plain: true, ReadsThrough: true, Load: &wire.LoadOptions{Unused: true}})
+func (w *world) askIfUnused(m *machine, key string) *gateway.Op {
+	return w.do(m, key, gateway.Op{Kind: gateway.Get, Plain: true, ReadsThrough: true, Load: &wire.LoadOptions{Unused: true}})
 }
 
 func (w *world) offerRow(m *machine, key, row string) (taken bool, err error) {
@@ -20,19 +20,19 @@ func (w *world) offerRow(m *machine, key, row string) (taken bool, err error) {
 	if miss.Err != nil || miss.Results[0].Ticket.Miss == nil {
 		return false, miss.Err
 	}
-	return true, w.do(m, key, node.Op{Kind: node.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket}).Err
+	return true, w.do(m, key, gateway.Op{Kind: gateway.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket}).Err
 }
 
 func (w *world) expectOfRow(want string, m *machine, key string) {
 	taken, err := w.offerRow(m, key, "480")
-	if !map[string]bool{"taken": taken && err == nil, "skipped": !taken && err == nil, "refused": errors.Is(err, node.ErrForgotten)}[want] {
+	if !map[string]bool{"taken": taken && err == nil, "skipped": !taken && err == nil, "refused": errors.Is(err, gateway.ErrForgotten)}[want] {
 		w.failf("the row of %s is not %s by %v: %v, %v", key, want, m, taken, err)
 	}
 }
 
 func (w *world) expectAllToShow(key, want string) {
 	for _, m := range w.machines {
-		if got := w.must(m, key, node.Op{Plain: true}).Results[0].Value; string(got) != want {
+		if got := w.must(m, key, gateway.Op{Plain: true}).Results[0].Value; string(got) != want {
 			w.failf("%v has %q for %s, not %q", m, got, key, want)
 		}
 	}
@@ -42,10 +42,10 @@ func TestAFilesRowIsSkippedIfItsKeyHasAnyHistory(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		near, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(second)
-		w.must(near, "deleted", node.Op{Kind: node.Del, Plain: true})
-		w.must(near, "expired", node.Op{Kind: node.Set, Plain: true, TTL: 100 * ms})
-		w.must(near, "retimed", node.Op{Kind: node.Set, Plain: true})
-		w.must(near, "retimed", node.Op{Kind: node.Expire, Plain: true, TTL: ms})
+		w.must(near, "deleted", gateway.Op{Kind: gateway.Del, Plain: true})
+		w.must(near, "expired", gateway.Op{Kind: gateway.Set, Plain: true, TTL: 100 * ms})
+		w.must(near, "retimed", gateway.Op{Kind: gateway.Set, Plain: true})
+		w.must(near, "retimed", gateway.Op{Kind: gateway.Expire, Plain: true, TTL: ms})
 		w.loadRow(near, "filled", "420")
 		w.runFor(3 * second)
 		for _, key := range []string{"deleted", "expired", "retimed", "filled"} {
@@ -60,7 +60,7 @@ func TestAFilesRowIsSkippedIfItsKeyHasAnyHistory(t *testing.T) {
 func TestAFilesRowIsTakenAfterAnExpiryOfItsAbsentKey(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
-		if w.must(m, "hold", node.Op{Kind: node.Expire, Plain: true, TTL: ms}).Results[0].Found {
+		if w.must(m, "hold", gateway.Op{Kind: gateway.Expire, Plain: true, TTL: ms}).Results[0].Found {
 			w.failf("the expiry found a value")
 		}
 		w.expectOfRow("taken", m, "hold")
@@ -74,8 +74,8 @@ func TestAFilesRowLosesToWritesFromBehindACut(t *testing.T) {
 		near, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(second)
 		mend := w.isolateRegion(1)
-		w.must(far, "deleted", node.Op{Kind: node.Del, Plain: true})
-		w.must(far, "written", node.Op{Kind: node.Set, Plain: true, Value: []byte("455")})
+		w.must(far, "deleted", gateway.Op{Kind: gateway.Del, Plain: true})
+		w.must(far, "written", gateway.Op{Kind: gateway.Set, Plain: true, Value: []byte("455")})
 		w.runFor(5 * second)
 		w.expectOfRow("taken", near, "deleted")
 		w.expectOfRow("taken", near, "written")
@@ -94,12 +94,12 @@ func TestAFilesRowThroughARestartedNodeLosesToADeleteOverAMinuteBehind(t *testin
 			w.failf("cluster time did not leap again")
 		}
 		w.runFor(second)
-		w.must(far, "changed", node.Op{Kind: node.Del, Plain: true})
+		w.must(far, "changed", gateway.Op{Kind: gateway.Del, Plain: true})
 		mend()
 		w.runFor(5 * second)
 		w.crashFor(near, 100*ms)
 		w.runFor(3 * second)
-		if taken, err := w.offerRow(near, "changed", "480"); taken || err != nil && !errors.Is(err, node.ErrForgotten) {
+		if taken, err := w.offerRow(near, "changed", "480"); taken || err != nil && !errors.Is(err, gateway.ErrForgotten) {
 			w.failf("the row is taken: %v, with the error %v", taken, err)
 		}
 	})
@@ -109,10 +109,10 @@ func TestALateCopyOfAFilesRowUndoesNoExtension(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		near, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(second)
-		fill := node.Op{Kind: node.Fill, Value: []byte("399"), TTL: second, Ticket: w.askIfUnused(near, "fare").Results[0].Ticket}
+		fill := gateway.Op{Kind: gateway.Fill, Value: []byte("399"), TTL: second, Ticket: w.askIfUnused(near, "fare").Results[0].Ticket}
 		mend := w.isolateRegion(1)
 		w.must(near, "fare", fill)
-		w.must(near, "fare", node.Op{Kind: node.Expire, Plain: true, TTL: hour})
+		w.must(near, "fare", gateway.Op{Kind: gateway.Expire, Plain: true, TTL: hour})
 		w.runFor(200 * ms)
 		w.must(far, "fare", fill)
 		mend()

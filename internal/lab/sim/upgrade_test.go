@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -75,7 +75,7 @@ func TestReplicasAgreeOnAFillAfterAnUpgrade(t *testing.T) {
 		}
 		startAll(w.machines)
 		w.awaitReady()
-		fill := w.missAndFill(compacted, w.ask(w.issue(node.Op{Kind: node.Del}, 0, compacted, wrote, nil)))
+		fill := w.missAndFill(compacted, w.ask(w.issue(gateway.Op{Kind: gateway.Del}, 0, compacted, wrote, nil)))
 		w.runFor(second)
 		for _, m := range w.machines {
 			if got := w.get(m, 0, fill.session).got[0]; got != fill.write.number {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -17,7 +17,7 @@ func (w *world) joinViews(whole *call) {
 	var parts []*call
 	answered := 0
 	for _, keys := range [][]int{whole.keys[:half], whole.keys[half:]} {
-		part := &call{m: pick(w.dice, w.regions[whole.m.region]...), keys: keys, session: whole.session, op: node.Op{Kind: node.View}}
+		part := &call{m: pick(w.dice, w.regions[whole.m.region]...), keys: keys, session: whole.session, op: gateway.Op{Kind: gateway.View}}
 		part.then = func(*call) {
 			answered++
 			if answered < len(parts) {

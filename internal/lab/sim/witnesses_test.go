@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -35,7 +35,7 @@ func (w *world) expectWaitFor(m *machine, regions uint8, machines ...*machine) {
 	if got.Regions != regions || !slices.EqualFunc(got.Nodes, machines, func(id topology.NodeID, m *machine) bool { return id == m.id }) {
 		w.failf("%v waits for %+v", m, got)
 	}
-	w.expect(node.ErrTryAgain, w.get(m, fare, newSession()))
+	w.expect(gateway.ErrTryAgain, w.get(m, fare, newSession()))
 }
 
 // acceptLossInVain checks that a group which lost writes stays down behind a cut, whatever the operator says.
@@ -165,7 +165,7 @@ func TestALossBehindACutHidesNoWriteWithAnOldID(t *testing.T) {
 		w.destroy(0, 0)
 		w.runFor(8 * second)
 		w.expectState(w.machines[0], replica.AwaitsNodes)
-		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, fare, west, newSession(), nil)))
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: id}, fare, west, newSession(), nil)))
 		mend()
 		w.runFor(5 * second)
 		w.shows(w.get(west, fare, newSession()), w.lastWrite())
@@ -209,7 +209,7 @@ func TestARegionThatIsCutOffFromARecoveryAcknowledgesNothingThatItHides(t *testi
 				meanwhile(w)
 				w.awaitReady()
 				for _, m := range west {
-					w.expect(node.ErrBadID, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, fare, m, newSession(), nil)))
+					w.expect(gateway.ErrBadID, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: id}, fare, m, newSession(), nil)))
 					id.Rand++
 				}
 				fresh := w.setSoon(west[2], hold)
@@ -232,6 +232,6 @@ func TestAGroupThatIsWipedDuringAnothersRecoveryRecordsItsLoss(t *testing.T) {
 		w.after(500*ms, func() { startAll(w.machines[3:]) })
 		w.giveUpAndRecover(0, w.machines[:3])
 		w.runFor(verdictWithin)
-		w.expect(node.ErrLost, w.get(entry, 1, wrote.session))
+		w.expect(gateway.ErrLost, w.get(entry, 1, wrote.session))
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -23,16 +23,16 @@ func TestOnlyWritesWaitWhileEverySyncIsStuck(t *testing.T) {
 	for name, wait := range map[string]stamp.Time{"calm": calm, "in rounds": strained} {
 		t.Run(name, func(t *testing.T) {
 			s := serveInRounds(t, true, wait)
-			do(t, s.Hosts[0], node.Set, "key", "old")
+			do(t, s.Hosts[0], gateway.Set, "key", "old")
 			thawed := make(chan struct{})
 			thaw := sync.OnceFunc(func() { close(thawed) })
 			defer thaw()
 			for _, h := range s.Hosts {
 				h.HoldSyncs(thawed)
 			}
-			write, done := submit(s.Hosts[0], node.Set, "key", "new")
+			write, done := submit(s.Hosts[0], gateway.Set, "key", "new")
 			for _, h := range s.Hosts {
-				if got := do(t, h, node.Get, "key", "").Results[0].Value; string(got) != "old" {
+				if got := do(t, h, gateway.Get, "key", "").Results[0].Value; string(got) != "old" {
 					t.Errorf("before the sync, the key is %q", got)
 				}
 			}
@@ -41,7 +41,7 @@ func TestOnlyWritesWaitWhileEverySyncIsStuck(t *testing.T) {
 			}
 			thaw()
 			<-done
-			do(t, s.Hosts[0], node.Set, "key", "new")
+			do(t, s.Hosts[0], gateway.Set, "key", "new")
 		})
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
@@ -17,7 +17,7 @@ func TestACheckpointThatWasCutShortIsResumed(t *testing.T) {
 	for i := range 40 {
 		key := fmt.Sprint("key", i)
 		want[key] = testutil.Noise(key, 32<<10)
-		do(t, replicaSet.Hosts[0], node.Set, key, want[key])
+		do(t, replicaSet.Hosts[0], gateway.Set, key, want[key])
 	}
 	restart := func() {
 		for _, stop := range replicaSet.Stop {
@@ -34,7 +34,7 @@ func TestACheckpointThatWasCutShortIsResumed(t *testing.T) {
 		testutil.NoError(t, h.Checkpoint(ended))
 	}
 	want["key0"] = strings.Repeat("later", 9)
-	do(t, replicaSet.Hosts[0], node.Set, "key0", want["key0"])
+	do(t, replicaSet.Hosts[0], gateway.Set, "key0", want["key0"])
 	restart()
 	for i, h := range replicaSet.Hosts {
 		hosttest.Eventually(t, "the old segments go", func() bool { return !h.Journal().HasBefore(marks[i]) })
@@ -44,7 +44,7 @@ func TestACheckpointThatWasCutShortIsResumed(t *testing.T) {
 	}
 	restart()
 	for key, value := range want {
-		if got := do(t, replicaSet.Hosts[0], node.Get, key, "").Results[0].Value; string(got) != value {
+		if got := do(t, replicaSet.Hosts[0], gateway.Get, key, "").Results[0].Value; string(got) != value {
 			t.Errorf("%s is %.12q; want %.12q", key, got, value)
 		}
 	}
