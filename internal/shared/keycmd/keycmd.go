@@ -1,0 +1,218 @@
+// Package keycmd is Redis's commands on one key, as pure functions of that key's state.
+//
+// The server that takes a command checks it with Encode. Whoever holds the key then gives
+// those bytes, the key's State and the time to a Runner, and gets the next State and a
+// Reply. The same inputs always give the same outputs.
+//
+//	commands and their bytes   table, encode, transaction, script
+//	replies                    reply
+//	any type                   keys, lifetime
+//	strings                    strings, numbers
+//	other types                collection for their format; hash, set, sortedset, ranges, list
+package keycmd
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+const (
+	// MaxValueBytes limits a value that a command writes, since every change is replicated whole.
+	MaxValueBytes = 1 << 20
+	// MaxCommandBytes lets SET IFEQ replace one full value with another.
+	MaxCommandBytes = 2*MaxValueBytes + 64<<10
+	// MaxReplyBytes lets a reply list a full value of the shortest items.
+	MaxReplyBytes = 2*MaxValueBytes + 64<<10
+
+	// maxWork limits how long a transaction or script keeps its node from other calls. Work is
+	// counted, not timed, so that a command has one outcome. A unit is about a nanosecond.
+	maxWork        = 10_000_000
+	workPerCommand = 100
+	workPerArg     = 100
+	workPerItem    = 8
+	bytesPerWork   = 4
+)
+
+// Type is a value's type. The numbers are stored, and never change.
+type Type uint8
+
+// The types.
+const (
+	String Type = iota
+	Hash
+	Set
+	SortedSet
+	List
+)
+
+var typeNames = [...]string{"string", "hash", "set", "zset", "list"}
+
+// String returns the name that TYPE gives.
+func (t Type) String() string {
+	if int(t) >= len(typeNames) {
+		return "unknown"
+	}
+	return typeNames[t]
+}
+
+// ParseType reverses Type.String.
+func ParseType(name []byte) (Type, bool) {
+	for t, known := range typeNames {
+		if is(name, known) {
+			return Type(t), true
+		}
+	}
+	return 0, false
+}
+
+// State is what a key holds.
+type State struct {
+	Found bool
+	Type  Type
+	// Value is never modified. That of a result may point into the command, or the value before.
+	Value []byte
+	// Deadline is zero for a value with no TTL.
+	Deadline stamp.Time
+}
+
+// Call is a command with its circumstances.
+type Call struct {
+	Key, Command []byte
+	// Now says whether a value has expired, and a new TTL counts from it.
+	Now stamp.Time
+}
+
+// These read as Redis's do, because clients and their users look for the words.
+var (
+	ErrWrongType  = errors.New("WRONGTYPE Operation against a key holding the wrong kind of value")
+	ErrSyntax     = errors.New("ERR syntax error")
+	ErrNotInteger = errors.New("ERR value is not an integer or out of range")
+)
+
+var (
+	errDamaged    = errors.New("ERR the command was damaged between servers")
+	errLargeValue = fmt.Errorf("ERR the value would be over the limit of %d bytes for this command; nothing was changed", MaxValueBytes)
+	errLargeReply = fmt.Errorf("ERR the reply would be over the limit of %d bytes for this command; nothing was changed", MaxReplyBytes)
+	errMuchWork   = errors.New("ERR the transaction or script has used up its limit of work, which is about 10 ms; nothing was changed")
+)
+
+// A Runner runs commands, one at a time. The zero Runner refuses scripts.
+type Runner struct {
+	Scripts Interpreter
+
+	call    Call
+	state   State
+	changed bool
+	out     Reply
+	work    int
+	// broken is the limit that the call has passed, which undoes all of it.
+	broken error
+	words  [][]byte
+}
+
+// Run appends the command's reply to dst, and returns the key's next state. A failure is a reply
+// too. It changes nothing, except that, as in Redis, the other commands of a transaction stand.
+func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, changed bool) {
+	if !s.Found || s.Deadline != 0 && s.Deadline <= call.Now {
+		s = State{}
+	}
+	r.call, r.state, r.changed, r.out, r.work, r.broken = call, s, false, dst, 0, nil
+	r.runEncoded(call.Command)
+	if len(r.out)-len(dst) > MaxReplyBytes {
+		r.broken = errLargeReply
+	}
+	reply, next, changed = r.out, r.state, r.changed
+	if r.broken != nil {
+		reply, next, changed = reply[:len(dst)].Error(r.broken.Error()), s, false
+	}
+	r.call, r.state, r.out = Call{}, State{}, nil
+	return reply, next, changed
+}
+
+// Work estimates how many nanoseconds the last Run took.
+func (r *Runner) Work() int { return r.work }
+
+func (r *Runner) runEncoded(command []byte) {
+	if len(command) == 0 {
+		r.broken = errDamaged
+		return
+	}
+	switch command[0] {
+	case codeTransaction:
+		r.transaction(command[1:])
+	case codeScript, codeReadOnlyScript:
+		r.script(command[1:], command[0] == codeReadOnlyScript)
+	default:
+		r.runSingle(command)
+	}
+}
+
+func (r *Runner) runSingle(command []byte) {
+	spec, args := decode(command, r.words[:0])
+	if spec == nil {
+		r.broken = errDamaged
+		return
+	}
+	r.runSpec(spec, args)
+	clear(args)
+	r.words = args
+}
+
+func (r *Runner) runSpec(spec *Spec, args [][]byte) {
+	if r.work > maxWork {
+		r.broken = errMuchWork
+		return
+	}
+	r.work += workPerCommand + workPerArg*len(args) + workPerItem*r.state.items() + len(r.state.Value)/bytesPerWork
+	start := len(r.out)
+	err := ErrWrongType
+	if !r.state.Found || spec.on == anyType || spec.on == r.state.Type {
+		err = spec.run(r, args)
+	}
+	if err != nil {
+		r.out = r.out[:start].Error(err.Error())
+	}
+}
+
+// store replaces the value, and keeps its TTL.
+func (r *Runner) store(t Type, value []byte) {
+	if len(value) > MaxValueBytes {
+		r.broken = errLargeValue
+		return
+	}
+	r.state.Found, r.state.Type, r.state.Value, r.changed = true, t, value, true
+}
+
+func (r *Runner) remove() {
+	if r.state.Found {
+		r.state, r.changed = State{}, true
+	}
+}
+
+func (r *Runner) replyInt(n int) error {
+	r.out = r.out.Int(int64(n))
+	return nil
+}
+
+func (r *Runner) replyBool(yes bool) error {
+	if yes {
+		return r.replyInt(1)
+	}
+	return r.replyInt(0)
+}
+
+func (r *Runner) replyOK() error {
+	r.out = r.out.Status("OK")
+	return nil
+}
+
+func (r *Runner) replyText(text []byte, found bool) error {
+	if found {
+		r.out = r.out.Bulk(text)
+	} else {
+		r.out = r.out.Null()
+	}
+	return nil
+}

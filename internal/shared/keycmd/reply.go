@@ -1,0 +1,125 @@
+package keycmd
+
+import (
+	"encoding/binary"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+)
+
+// Reply is a command's reply, in a short form that serves both versions of RESP. Each
+// element is a byte for its kind, and then an item, a varint or nothing. The elements of an
+// aggregate follow it. Receipts store replies, so the kinds never change.
+type Reply []byte
+
+const (
+	kindStatus    = '+'
+	kindError     = '-'
+	kindBulk      = '$'
+	kindDouble    = ','
+	kindInt       = ':'
+	kindArray     = '*'
+	kindSet       = '~'
+	kindMap       = '%'
+	kindNull      = '_'
+	kindNullArray = 'N'
+	// kindPairs is an array of kindPair, each before two elements. RESP2 makes it flat.
+	kindPairs = 'P'
+	kindPair  = 'p'
+)
+
+// Status appends a status such as OK, which has no line break.
+func (r Reply) Status(text string) Reply { return appendItem(append(r, kindStatus), text) }
+
+// Error appends an error, whose text starts with its prefix.
+func (r Reply) Error(text string) Reply { return appendItem(append(r, kindError), text) }
+
+// Bulk appends a string.
+func (r Reply) Bulk(text []byte) Reply { return appendItem(append(r, kindBulk), text) }
+
+// Int appends an integer.
+func (r Reply) Int(n int64) Reply { return binary.AppendVarint(append(r, kindInt), n) }
+
+// Null appends a missing value.
+func (r Reply) Null() Reply { return append(r, kindNull) }
+
+// Array appends the header of an array; n elements must follow.
+func (r Reply) Array(n int) Reply { return r.header(kindArray, n) }
+
+func (r Reply) header(kind byte, n int) Reply { return binary.AppendVarint(append(r, kind), int64(n)) }
+
+// next splits off the first element, which has either text or a number.
+func (r Reply) next() (kind byte, text []byte, n int64, rest Reply) {
+	end := 1
+	switch r[0] {
+	case kindNull, kindNullArray, kindPair:
+	case kindStatus, kindError, kindBulk, kindDouble:
+		text, end = itemAt(r, 1)
+	default:
+		n, end = binary.Varint(r[1:])
+		end = 1 + max(end, 0)
+	}
+	return r[0], text, n, r[min(end, len(r)):]
+}
+
+// AppendRESP appends the reply as Redis would send it.
+func (r Reply) AppendRESP(dst []byte, v resp.Version) []byte {
+	for len(r) > 0 {
+		kind, text, n, rest := r.next()
+		r = rest
+		switch {
+		case kind == kindBulk, kind == kindDouble && v != resp.V3:
+			dst = resp.AppendBulk(dst, text)
+		case kind == kindInt:
+			dst = resp.AppendInt(dst, n)
+		case kind == kindStatus, kind == kindDouble:
+			dst = append(append(append(dst, kind), text...), "\r\n"...)
+		case kind == kindError:
+			dst = resp.AppendError(dst, string(text))
+		case kind == kindNullArray && v != resp.V3:
+			dst = append(dst, "*-1\r\n"...)
+		case kind == kindNull, kind == kindNullArray:
+			dst = v.AppendNull(dst)
+		case kind == kindSet:
+			dst = v.AppendSet(dst, int(n))
+		case kind == kindMap:
+			dst = v.AppendMap(dst, int(n))
+		case kind == kindPairs && v != resp.V3:
+			dst = resp.AppendArray(dst, 2*int(n))
+		case kind == kindArray, kind == kindPairs:
+			dst = resp.AppendArray(dst, int(n))
+		case kind == kindPair && v == resp.V3:
+			dst = resp.AppendArray(dst, 2)
+		}
+	}
+	return dst
+}
+
+// Value returns the reply as a client of RESP2 would read it. Its texts point into r.
+func (r Reply) Value() resp.Value {
+	v, _ := r.value()
+	return v
+}
+
+func (r Reply) value() (resp.Value, Reply) {
+	if len(r) == 0 {
+		return resp.Value{Kind: resp.Null}, nil
+	}
+	kind, text, n, rest := r.next()
+	switch kind {
+	case kindPair:
+		return rest.value()
+	case kindNull, kindNullArray:
+		return resp.Value{Kind: resp.Null}, rest
+	case kindDouble:
+		return resp.Value{Kind: resp.Bulk, Text: text}, rest
+	case kindStatus, kindError, kindBulk, kindInt:
+		return resp.Value{Kind: resp.Kind(kind), Text: text, Int: n}, rest
+	case kindMap, kindPairs:
+		n *= 2
+	}
+	v := resp.Value{Kind: resp.Array, Elems: make([]resp.Value, max(0, min(n, int64(len(rest)))))}
+	for i := range v.Elems {
+		v.Elems[i], rest = rest.value()
+	}
+	return v, rest
+}

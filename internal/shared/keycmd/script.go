@@ -1,0 +1,92 @@
+package keycmd
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// An Interpreter runs scripts, which reach their key by Script.Call.
+type Interpreter interface {
+	// Run appends the script's reply. An error is the reply instead, and undoes the script's changes.
+	Run(dst Reply, script Script) (Reply, error)
+}
+
+// Script is one run of a script.
+type Script struct {
+	Source []byte
+	// Keys holds the script's key, if it has one.
+	Keys, Args [][]byte
+
+	runner   *Runner
+	readOnly bool
+}
+
+// ErrSeveralKeys refuses a script or transaction that would have to decide on more than one key.
+var ErrSeveralKeys = errors.New("ERR a script, or a transaction that reads, may use only one key, which a script must declare: keys are decided apart, so keep what changes together in one hash; nothing was changed")
+
+// EncodeScript appends a command that runs a script. In a Call with a nil Key, it has no key.
+func EncodeScript(dst, source []byte, args [][]byte, readOnly bool) ([]byte, error) {
+	code := byte(codeScript)
+	if readOnly {
+		code = codeReadOnlyScript
+	}
+	return appendArgs(appendItem(append(dst, code), source), len(dst), args)
+}
+
+func (r *Runner) script(body []byte, readOnly bool) {
+	items, ok := splitItems(append(make([][]byte, 0, 8), r.call.Key), body)
+	switch {
+	case !ok || len(items) < 2:
+		r.broken = errDamaged
+		return
+	case r.Scripts == nil:
+		r.broken = errors.New("ERR scripts need a real server")
+		return
+	}
+	s := Script{Keys: items[:1], Source: items[1], Args: items[2:], runner: r, readOnly: readOnly}
+	if r.call.Key == nil {
+		s.Keys = nil
+	}
+	dst := r.out
+	if r.out, r.broken = r.Scripts.Run(dst, s); r.broken != nil {
+		r.out = dst
+	}
+}
+
+// Now returns the time, which stands still while a script runs.
+func (s *Script) Now() stamp.Time { return s.runner.call.Now }
+
+// Spend counts about so many nanoseconds of work. An error must end the script.
+func (s *Script) Spend(work int) error {
+	if s.runner.work += work; s.runner.work > maxWork {
+		return errMuchWork
+	}
+	return nil
+}
+
+// Call appends the reply to a command, whose words include its key. An error must end the script.
+func (s *Script) Call(dst Reply, words [][]byte) (Reply, error) {
+	r, spec := s.runner, Find(words[0])
+	switch {
+	case len(words) == 1 && is(words[0], "TIME"):
+		seconds, micros := int64(s.Now()/stamp.Second), int64(s.Now()%stamp.Second)
+		return dst.Array(2).Bulk(strconv.AppendInt(nil, seconds, 10)).Bulk(strconv.AppendInt(nil, micros, 10)), nil
+	case spec == nil:
+		return dst.Error(fmt.Sprintf("ERR Unknown command called from script: %.64q is not a command on one key", words[0])), nil
+	case spec.Variadic() && len(words) > spec.Arity:
+		return dst, ErrSeveralKeys
+	case !spec.takes(len(words) - 2):
+		return dst.Error("ERR Wrong number of args calling command from script"), nil
+	case len(s.Keys) == 0 || !bytes.Equal(words[1], s.Keys[0]):
+		return dst, ErrSeveralKeys
+	case s.readOnly && spec.Writes:
+		return dst.Error("ERR Write commands are not allowed from read-only scripts."), nil
+	}
+	r.out = dst
+	r.runSpec(spec, words[2:])
+	return r.out, r.broken
+}
