@@ -177,7 +177,7 @@ func (s *Server) renewArrivals() {
 
 // pauses returns the node's count, which starts at one.
 func (s *Server) pauses() uint32 {
-	if h := s.host.Load(); h != nil {
+	if h := s.backend(); h != nil {
 		return h.Pauses()
 	}
 	return 1

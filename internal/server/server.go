@@ -10,7 +10,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
-	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/shared/threads"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -33,7 +32,7 @@ type Config struct {
 type Server struct {
 	cfg      Config
 	born     time.Time
-	host     atomic.Pointer[host.Host]
+	host     atomic.Pointer[Backend]
 	observer *observe.Observer // set before host is
 	attached chan struct{}     // closed once host is set
 	unread   replies
@@ -108,9 +107,9 @@ func (s *Server) Listening() bool {
 }
 
 // Attach gives the Server its node.
-func (s *Server) Attach(h *host.Host, o *observe.Observer) {
+func (s *Server) Attach(h Backend, o *observe.Observer) {
 	s.observer = o
-	s.host.Store(h)
+	s.host.Store(&h)
 	close(s.attached)
 }
 

@@ -26,7 +26,7 @@ func (s *Server) watch() {
 	for attached := s.attached; ; {
 		select {
 		case <-attached:
-			attached, resumed, stalls = nil, s.host.Load().Resumed(), s.host.Load().Stalls()
+			attached, resumed, stalls = nil, s.backend().Resumed(), s.backend().Stalls()
 			continue
 		case took := <-stalls:
 			s.slow.add(slowEntry{command: stoodStill, took: took}, nil)

@@ -36,6 +36,14 @@ type Spot struct {
 	Shard keyspace.Shard
 }
 
+// Reader runs one goroutine's LocalReads.
+type Reader interface {
+	// Warm says that some keys are about to be read, so that their waits for memory can overlap.
+	Warm([]Spot)
+	// Read reports whether it answered r. If not, r.Token is spoilt, and the read should be submitted as an Op.
+	Read(r *LocalRead) bool
+}
+
 // Stores are those that a LocalRead looks into.
 type Stores interface {
 	// Look answers a request for one key, or returns nil if only a replica can. The reply is good until the next call.
