@@ -243,7 +243,7 @@ func (m *member) Status() node.Status {
 	} else {
 		m.table = m.tables[side]
 	}
-	status.Scopes = node.ScopesStatus{Table: m.table, Version: m.table.Current().Version, Vacancy: replica.Vacant}
+	status.Scopes = node.ScopesStatus{Table: m.table, Version: m.table.Current().Version, Durable: true, Vacancy: replica.Vacant}
 	for shard, g := range m.view.Regions[m.id.Region()].Groups {
 		if _, claim, ok := g.Find(m.id); ok {
 			serving := time.Since(m.claims[[2]int{shard, int(claim.Grant)}]) >= copyTime && (!m.empty || claim.Grant > 1)

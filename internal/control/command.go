@@ -47,6 +47,9 @@ const (
 	DoProposeScope  Verb = "propose-scope"
 	DoAdvanceScope  Verb = "advance-scope"
 	DoWithdrawScope Verb = "withdraw-scope"
+	// These do the same for a change of Home.
+	DoProposeHomes Verb = "propose-homes"
+	DoCommitHomes  Verb = "commit-homes"
 
 	doCharter  Verb = "charter"
 	doWindDown Verb = "wind-down"
@@ -62,6 +65,7 @@ type Command struct {
 	Charter *State   `json:"charter,omitempty"`
 
 	Scope topology.Scope         `json:"scope,omitzero"`
+	Home  topology.HomeChange    `json:"home,omitzero"`
 	Seen  topology.ScopesVersion `json:"seen,omitzero"`
 	// Left is what the shards that the prefix leaves have lost.
 	Left topology.LeftLoss `json:"left,omitzero"`
@@ -123,7 +127,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 			return nil, RefusedError(err.Error())
 		}
 		return nil, a.toLeader(ctx, all.registrar(), c)
-	case c.Do == DoProposeScope || c.Do == DoAdvanceScope || c.Do == DoWithdrawScope:
+	case slices.Contains([]Verb{DoProposeScope, DoAdvanceScope, DoWithdrawScope, DoProposeHomes, DoCommitHomes}, c.Do):
 		return nil, a.toLeader(ctx, all.registrar(), c)
 	case s == nil:
 		return nil, RefusedError(fmt.Sprintf("there is no region %q", c.Region))
@@ -225,7 +229,7 @@ func (t *tenure) execute(c Command) (err error) {
 		}
 	case DoClose, DoOpen, doWindDown:
 		err = next.stepRetirement(c)
-	case DoProposeScope, DoAdvanceScope, DoWithdrawScope:
+	case DoProposeScope, DoAdvanceScope, DoWithdrawScope, DoProposeHomes, DoCommitHomes:
 		err = t.stepScopes(all, next, c)
 	case doCharter:
 		err = next.register(all, c.Charter)

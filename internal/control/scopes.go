@@ -38,14 +38,22 @@ func (a *Agent) newestScopes() *topology.Scopes {
 // command's sender saw it.
 func (t *tenure) stepScopes(all states, next *State, c Command) (err error) {
 	table, m := t.agent.newestScopes(), all.toMap()
+	ofHomes := c.Do == DoProposeHomes || c.Do == DoCommitHomes
 	switch {
 	case all.registrar().Index != next.Index:
 		return fmt.Errorf("region %q is not the registrar", next.Name)
-	case c.LeftFormat < topology.LeftLossFormat:
+	case !ofHomes && c.LeftFormat < topology.LeftLossFormat:
 		return RefusedError("this waypoint is older than the nodes'; change scopes with theirs")
 	case table.Current().Version != c.Seen:
 		next.Scopes = table
 		return nil
+	case ofHomes:
+		m.Scopes = table
+		if table, err = stepHomes(table, m, c); err != nil {
+			return RefusedError(err.Error())
+		} else if table == m.Scopes {
+			return nil
+		}
 	case c.Do == DoProposeScope:
 		if table, err = table.Propose(c.Scope, m); err != nil {
 			return RefusedError(err.Error())

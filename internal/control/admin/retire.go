@@ -86,6 +86,9 @@ func (a *Admin) windDown(ctx context.Context, s *control.State) (closedBy uint64
 	if err != nil {
 		return 0, err
 	}
+	if err := r.checkServing(); err != nil {
+		return 0, err
+	}
 	if !r.Closed {
 		if err := a.close(ctx, s); err != nil {
 			return 0, err
@@ -120,6 +123,9 @@ func (a *Admin) close(ctx context.Context, s *control.State) error {
 	if err := checkPlanned(m, s.Index); err != nil {
 		return err
 	}
+	if err := a.vacate(ctx, s); err != nil {
+		return err
+	}
 	quietAt, err := a.awaitQuiet(ctx, s.Name)
 	if err != nil {
 		return err
@@ -128,6 +134,16 @@ func (a *Admin) close(ctx context.Context, s *control.State) error {
 		return err
 	}
 	_, err = a.do(ctx, control.Command{Do: control.DoClose, Region: s.Name})
+	return err
+}
+
+// vacate gives the region's homes to others.
+func (a *Admin) vacate(ctx context.Context, s *control.State) error {
+	m, err := a.cluster(ctx)
+	if err == nil && m.Decides(s.Index) {
+		a.say(`%s: moving its homes to other regions; see "waypoint home list"`, s.Name)
+		_, err = a.changeHomes(ctx, topology.HomeChange{Do: topology.VacateRegion, Region: s.Index})
+	}
 	return err
 }
 
@@ -193,6 +209,9 @@ func (a *Admin) awaitHeirs(ctx context.Context, s *control.State, t stamp.Time) 
 		}
 		if err := checkPlanned(m, s.Index); err != nil {
 			return false, err
+		}
+		if m.Decides(s.Index) { // another command has made it a home meanwhile
+			return false, a.vacate(ctx, s)
 		}
 		for _, r := range heirs {
 			if lack := r.lack(m, s.Index, t); lack != "" {

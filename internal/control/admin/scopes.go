@@ -3,12 +3,12 @@ package admin
 import (
 	"context"
 	"fmt"
-	"slices"
 	"text/tabwriter"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func (a *Admin) cluster(ctx context.Context) (*topology.Map, error) {
@@ -64,13 +64,22 @@ func (a *Admin) AddScope(ctx context.Context, prefix string, regions []string) e
 	}
 	var set topology.RegionSet
 	for _, name := range regions {
-		r := slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool { return r != nil && r.Name == name && !r.Retired })
-		if r < 0 {
-			return fmt.Errorf("there is no region %q, only %s", name, m.Names(topology.Everywhere))
+		r, err := liveRegion(m, name)
+		if err != nil {
+			return err
 		}
 		set |= 1 << r
 	}
 	return a.changeScope(ctx, topology.Scope{Prefix: prefix, Regions: set})
+}
+
+func liveRegion(m *topology.Map, name string) (stamp.Region, error) {
+	for r := range m.LiveIn(topology.Everywhere) {
+		if m.Regions[r].Name == name {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("there is no region %q, only %s", name, m.Names(topology.Everywhere))
 }
 
 // RemoveScope lets every region keep the keys that begin with prefix. It refuses if there

@@ -19,6 +19,8 @@ type Overview struct {
 	Regions []Region `json:"regions"`
 	// Problems has likely causes before their effects.
 	Problems []Problem `json:"problems"`
+	// Halts keep some keys from taking decisions. A cluster may make none, so they are not Problems.
+	Halts []string `json:"halts"`
 	// Losses are in the past, and so are not Problems. The latest is first.
 	Losses       []Loss    `json:"losses"`
 	HotKeys      []HotKey  `json:"hot_keys"`
@@ -132,7 +134,7 @@ func (s *Survey) Overview() *Overview {
 		}
 	}
 	o.HotKeys = Hottest(hot)
-	o.Problems = s.diagnose(o)
+	o.Problems, o.Halts = s.diagnose(o), s.halts()
 	return o
 }
 

@@ -86,6 +86,9 @@ func (o *Overview) Text(all bool) string {
 		}
 		fmt.Fprintf(&b, "\nData loss: %s\n", loss.Text)
 	}
+	for _, halt := range o.Halts {
+		fmt.Fprintf(&b, "\nDecisions: %s\n", halt)
+	}
 	const screenLines = 23
 	shown := o.Problems
 	if room := max(3, screenLines-2-strings.Count(b.String(), "\n")); !all && len(shown) > room {

@@ -7,6 +7,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The node's part in scopes: which shards there are, and which one has a key. The table
@@ -60,6 +62,12 @@ func (n *core) tickScopes() {
 type ScopesStatus struct {
 	Table   *topology.Scopes       `json:"-"`
 	Version topology.ScopesVersion `json:"version"`
+	// Durable says that a loss of power would leave the node that table.
+	Durable bool `json:"durable,omitempty"`
+	// Halted lists the shards that decide nothing until an operator resumes them, and
+	// HaltedAt is the time of the latest loss that halted one.
+	Halted   []keyspace.Shard `json:"halted,omitempty"`
+	HaltedAt stamp.Time       `json:"halted_at,omitempty"`
 	// Vacancy is zero unless a change is under way.
 	Vacancy replica.Vacancy `json:"vacancy,omitempty"`
 	// Left is what the replicas that the prefix leaves have lost.
@@ -82,7 +90,7 @@ func liveRegions(m *topology.Map) (live uint8) {
 
 func (n *core) scopesStatus() ScopesStatus {
 	table := n.env.Scopes
-	status := ScopesStatus{Table: table, Version: table.Current().Version}
+	status := ScopesStatus{Table: table, Version: table.Current().Version, Durable: table != nil && n.env.ScopesDurable()}
 	if !table.Changing() {
 		return status
 	}

@@ -24,7 +24,7 @@ func (s *Scope) Covers(key []byte) bool {
 }
 
 // Scopes says which regions hold which keys. It is immutable once shared, and nil in a
-// cluster that has never had a scope.
+// cluster that has never had a scope or a rule for homes.
 //
 // Keys do not move. A prefix changes its regions only while it has none, one prefix at a
 // time, and each step follows once every replica of the cluster has found none:
@@ -50,6 +50,10 @@ type Scopes struct {
 	Fenced bool  `json:"fenced,omitempty"`
 	// Losses are those of shards that prefixes have left.
 	Losses []LeftLoss `json:"losses,omitempty"`
+
+	// Homes says where keys are decided. NextHomes, if set, is proposed in its place.
+	Homes     Homes  `json:"homes,omitzero"`
+	NextHomes *Homes `json:"next_homes,omitempty"`
 }
 
 // ScopesVersion orders tables. Step rises with each change, and Term tells those of a Raft group
@@ -194,8 +198,7 @@ const maxShardsAtOnce = 1 << 15
 // Advance takes the next step of the change in the cluster m. Left is what the shards that
 // the prefix leaves have lost.
 func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
-	next, set := s.next(), s.Change.Regions
-	next.Version.Step = (s.Version.Step/stride + 1) * stride
+	next, set := s.advanced(), s.Change.Regions
 	left.Prefix, left.Gone = s.Change.Prefix, s.Abandons(m)
 	if left.Gone != 0 { // one era does for all of their scopes
 		left.At = cmp.Or(s.AbandonedAt(left.Gone), left.At)
@@ -224,6 +227,13 @@ func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 func (s *Scopes) Withdraw() *Scopes {
 	next := s.next()
 	next.Change, next.Fenced = Scope{}, false
+	return next
+}
+
+// advanced is next for a step that takes the word of every replica.
+func (s *Scopes) advanced() *Scopes {
+	next := s.next()
+	next.Version.Step = (s.Version.Step/stride + 1) * stride
 	return next
 }
 

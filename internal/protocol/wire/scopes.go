@@ -34,7 +34,19 @@ func (m *Scopes) walk(c *codec) {
 	c.scope(&t.Change)
 	lossy := len(t.Losses) > 0
 	hasNarrow := lossy
-	if c.flags(&t.Fenced, &lossy, &hasNarrow); !lossy {
+	hasHomes, movesHomes := t.Homes.Epoch > 0, t.NextHomes != nil
+	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes)
+	if hasHomes {
+		c.homes(&t.Homes)
+		c.require(t.Homes.Epoch > 0)
+	}
+	if movesHomes {
+		if c.reading {
+			t.NextHomes = new(topology.Homes)
+		}
+		c.homes(t.NextHomes)
+	}
+	if !lossy {
 		return
 	}
 	sized(c, &t.Losses)

@@ -1,0 +1,152 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// MaxHomes bounds the rules that have a prefix. Every decided key is compared with each.
+const MaxHomes = 256
+
+// Home is a rule that says which region decides the keys that begin with Prefix, among
+// those that Set holds. The rule with the longest prefix applies.
+type Home struct {
+	Set    RegionSet    `json:"set,omitempty"`
+	Prefix string       `json:"prefix"`
+	Region stamp.Region `json:"region"`
+	// Since has the Epoch at which each region last gave up any of these keys, or zero.
+	// Region decides none of them until each of the others has released that epoch.
+	Since [stamp.MaxRegions]uint64 `json:"since,omitzero"`
+}
+
+// Homes says where keys are decided. It is immutable once shared, and its zero value
+// gives every key the first region that holds it.
+//
+// A change is first proposed, and takes effect once two replicas of every group have the
+// proposal on their disks. No proposal is withdrawn: the next one builds on it.
+//
+// Invariant: of any two Homes that have taken effect, one descends from the other, even
+// if a Raft group was lost between them. So Since names every earlier home of a key.
+type Homes struct {
+	// Epoch rises with each change.
+	Epoch uint64 `json:"epoch"`
+	List  []Home `json:"list,omitempty"`
+	// Resumed is the operator's word on losses. A live region decides again after those up
+	// to its time. For a region that is gone, it is when the operator gave up its decisions.
+	Resumed stamp.Vector `json:"resumed,omitzero"`
+}
+
+// HomeOf returns the rule for a key in the cluster m.
+func (s *Scopes) HomeOf(key []byte, m *Map) Home {
+	if s == nil {
+		return m.firstHome(Everywhere)
+	}
+	return s.Homes.Of(s.Of(key), string(key[:min(len(key), MaxPrefixBytes)]), m)
+}
+
+// Of returns the rule for a key that a set holds.
+func (h *Homes) Of(set RegionSet, key string, m *Map) Home {
+	var best *Home
+	for i := range h.List {
+		if rule := &h.List[i]; rule.Set == set && strings.HasPrefix(key, rule.Prefix) && (best == nil || len(rule.Prefix) > len(best.Prefix)) {
+			best = rule
+		}
+	}
+	if best == nil {
+		return m.firstHome(set)
+	}
+	return *best
+}
+
+// firstHome is the rule for keys that have no other. A region that has wound down never
+// decided those, since it would have been given a rule first. One that is gone may have.
+func (m *Map) firstHome(set RegionSet) Home {
+	for r, region := range m.Regions {
+		if set.Has(stamp.Region(r)) && (region == nil || !region.WoundDown) {
+			return Home{Set: set, Region: stamp.Region(r)}
+		}
+	}
+	return Home{Set: set}
+}
+
+// Owed returns the epoch that region r must release in each shard of a set.
+func (h *Homes) Owed(set RegionSet, r stamp.Region) (epoch uint64) {
+	for i := range h.List {
+		if h.List[i].Set == set {
+			epoch = max(epoch, h.List[i].Since[r])
+		}
+	}
+	return epoch
+}
+
+// Rules returns all rules of the sets that have a live region, with one for each set's other keys.
+func (h *Homes) Rules(m *Map) []Home {
+	rules := slices.Clone(h.List)
+	for _, set := range append([]RegionSet{Everywhere}, m.Scopes.Current().Sets...) {
+		if rule := h.Of(set, "", m); !slices.Contains(rules, rule) {
+			rules = append(rules, rule)
+		}
+	}
+	return slices.DeleteFunc(rules, func(rule Home) bool { return m.Abandoned(rule.Set) })
+}
+
+// Names reports whether region r is the home of any keys that another region could decide.
+func (h *Homes) Names(r stamp.Region, m *Map) bool {
+	return slices.ContainsFunc(h.Rules(m), func(rule Home) bool { return rule.Region == r && m.OpenBeside(rule.Set, r) })
+}
+
+// Decides reports whether region r is such a home, or is proposed as one.
+func (m *Map) Decides(r stamp.Region) bool {
+	table := m.Scopes.Current()
+	return table.Homes.Names(r, m) || table.LatestHomes().Names(r, m)
+}
+
+// LatestHomes returns the proposed homes, or those in effect if there is no proposal.
+func (s *Scopes) LatestHomes() *Homes {
+	switch {
+	case s == nil:
+		return new(Homes)
+	case s.NextHomes != nil:
+		return s.NextHomes
+	}
+	return &s.Homes
+}
+
+// MovingHomes reports whether a change of homes has been proposed, and is not yet in effect.
+func (s *Scopes) MovingHomes() bool { return s != nil && s.NextHomes != nil }
+
+// Applies reports whether any key goes by a rule. A change of scopes can leave one with none.
+func (s *Scopes) Applies(rule Home) bool {
+	if rule.Prefix == "" {
+		return slices.Contains(s.InUse(), rule.Set)
+	}
+	return s.Of([]byte(rule.Prefix)) == rule.Set
+}
+
+// HomeTroubles tells an operator what the homes wait for.
+func (m *Map) HomeTroubles() (troubles []string) {
+	table := m.Scopes.Current()
+	for r, region := range m.Regions {
+		if region.Gone() && table.Homes.Names(stamp.Region(r), m) {
+			troubles = append(troubles, fmt.Sprintf("the keys whose home was %q take no decisions; once their longest hold has ended, run `waypoint home resume`", region.Name))
+		}
+	}
+	if table.MovingHomes() {
+		troubles = append(troubles, "a change of homes is not yet in effect; if its command was interrupted, run it again")
+	}
+	return troubles
+}
+
+// DescribeHome names the keys of a rule, for people.
+func (m *Map) DescribeHome(rule Home) string {
+	switch {
+	case rule.Prefix != "":
+		return fmt.Sprintf("keys that begin with %q", rule.Prefix)
+	case rule.Set != Everywhere:
+		return "other keys kept only in " + m.Names(rule.Set)
+	}
+	return "all other keys"
+}

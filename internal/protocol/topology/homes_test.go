@@ -1,0 +1,116 @@
+package topology
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// homely has three regions, and keeps "eu:" in the last two.
+func homely() *Map {
+	const eu = RegionSet(0b110)
+	return &Map{
+		Shards: 1, Regions: [stamp.MaxRegions]*Region{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		Scopes: &Scopes{List: []Scope{{"eu:", eu}}, Sets: []RegionSet{eu}},
+	}
+}
+
+func (m *Map) change(c HomeChange) error {
+	table, err := m.Scopes.ProposeHomes(c, m)
+	if table.MovingHomes() {
+		m.Scopes = table.CommitHomes()
+	}
+	return err
+}
+
+func (m *Map) homeOf(key string) Home { return m.Scopes.HomeOf([]byte(key), m) }
+
+func TestTheLongestPrefixInAKeysScopeGivesItsHome(t *testing.T) {
+	m := homely()
+	for prefix, r := range map[string]stamp.Region{"cart:": 1, "cart:x": 2, "e": 2, "eu:cart:": 2} {
+		if err := m.change(HomeChange{Do: SetHome, Prefix: prefix, Region: r}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for key, want := range map[string]stamp.Region{"seat": 0, "cart": 0, "cart:1": 1, "cart:x1": 2, "east": 2, "eu:seat": 1, "eu:cart:1": 2} {
+		if got := m.homeOf(key).Region; got != want {
+			t.Errorf("%q is decided in region %d, want %d", key, got, want)
+		}
+	}
+}
+
+func TestAKeysRuleNamesEveryRegionThatGaveItUp(t *testing.T) {
+	keys := []string{"", "a", "ab", "abc", "b", "eu:", "eu:a", "eu:ab"}
+	verbs := []HomeVerb{SetHome, SetHome, RemoveHome, VacateRegion}
+	dice, moves := rand.New(rand.NewPCG(1, 2)), 0
+	for range 200 {
+		m, gaveUp := homely(), make([][stamp.MaxRegions]uint64, len(keys))
+		for range 30 {
+			before := *m
+			if m.change(HomeChange{Do: verbs[dice.IntN(len(verbs))], Prefix: keys[dice.IntN(len(keys))], Region: stamp.Region(dice.IntN(3))}) != nil {
+				continue
+			}
+			for k, key := range keys {
+				was, is := before.homeOf(key), m.homeOf(key)
+				if was.Region != is.Region {
+					gaveUp[k][was.Region] = m.Scopes.Homes.Epoch
+					moves++
+				}
+				for r, epoch := range gaveUp[k] {
+					if owed := m.Scopes.Homes.Owed(is.Set, stamp.Region(r)); is.Since[r] < epoch || owed < is.Since[r] || !is.Set.Has(is.Region) {
+						t.Fatalf("region %d gave up %q at epoch %d, and owes %d, but the rule is %+v", r, key, epoch, owed, is)
+					}
+				}
+			}
+		}
+	}
+	if moves < 1000 {
+		t.Errorf("only %d keys moved", moves)
+	}
+}
+
+func TestAHomeThatIsGoneMovesOnlyWhenResumed(t *testing.T) {
+	m := homely()
+	m.Regions[0].Retired = true
+	if got := m.homeOf("seat").Region; got != 0 || len(m.HomeTroubles()) != 1 {
+		t.Fatalf("the home is %d, with troubles %q", got, m.HomeTroubles())
+	}
+	if err := m.change(HomeChange{Do: ResumeHomes, Resumed: stamp.Vector{7}}); err != nil {
+		t.Fatal(err)
+	}
+	if got := m.homeOf("seat"); got.Region != 1 || got.Since[0] == 0 || m.Scopes.Homes.Resumed[0] != 7 || len(m.HomeTroubles()) > 0 {
+		t.Errorf("the rule is %+v, with troubles %q", got, m.HomeTroubles())
+	}
+}
+
+func TestARegionThatAnEarlierReleaseWoundDownIsNoHome(t *testing.T) {
+	m := homely()
+	m.Scopes, m.Regions[0] = nil, &Region{Name: "a", Retired: true, WoundDown: true}
+	if got := m.homeOf("seat"); got != (Home{Region: 1}) {
+		t.Errorf("the rule is %+v", got)
+	}
+}
+
+func TestBadHomesAreRefused(t *testing.T) {
+	m := homely()
+	m.Regions[2].Closed = true
+	refused := func(prefix string, r stamp.Region, want string) {
+		t.Helper()
+		if err := m.change(HomeChange{Do: SetHome, Prefix: prefix, Region: r}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q in region %d: got %v, want %q", prefix, r, err, want)
+		}
+	}
+	refused("eu:cart", 0, "kept only in b,c")
+	refused("cart", 2, "being retired")
+	refused("cart", 9, "no region")
+	refused("cart\n", 1, "no control characters")
+	for i := range MaxHomes {
+		if err := m.change(HomeChange{Do: SetHome, Prefix: fmt.Sprint(i), Region: 1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	refused("cart", 1, "256 prefixes")
+}
