@@ -25,3 +25,13 @@ Another such test found that. A history keeps only each log's last dot. If the s
 If a fill has followed the original, a copy's value now repeats its dots too. The same test sends six copies. On real processes, the third and fourth had erased 93 fills of 300, and now erase none. That costs one more lookup for each value.
 
 A set that is backdated still takes a new dot, so its later copies erase a fill. `TestCopiesOfAnAtomicSetEraseNoFillWhileClocksAreParted` shows that as an expected failure, with a region that is cut off while cluster time leaps. The copies go through three nodes in turn, and the fifth erased the fill in 20 of 20 timings. A cut of 5 s with no leap erased none.
+
+## One rule for all copies
+
+A further test by a model resent a finished atomic delete in another region, and erased 19 of 30 fills. With one more delete between, it erased 29. Repeating dots needs a replica that has the original as its key's highest write, and these had not.
+
+**Fix.** A mark counts as a copy of its write. When it leaves a history, its dot goes under its version, where it used to join the nameless beaten ones. A fill already [excuses the last two writes by version](a-copy-of-a-replaced-write.md), and now excuses their marks too. A miss that finds a write only in its commit record names the one before it as well. The code that repeated dots is deleted, with its two lookups.
+
+A mark less than a fill's step above the miss is now a rival even if it was seen, as such a write is. Otherwise the verdict would depend on whether the mark had settled.
+
+**Tests.** `TestAFinishedAtomicWriteThatIsSentAgainAnywhereLeavesALaterFill` failed in seven of its nine stories before. `TestAnAtomicWriteThatIsFinishedBehindACutErasesNoFill` was an expected failure, and passes now, as the test with parted clocks does. What remains is the limit of every write: a copy that two later writes have replaced.

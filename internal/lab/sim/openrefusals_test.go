@@ -103,9 +103,9 @@ func TestANodeThatIsJustCutOffRefusesNoAtomicWriteForGood(t *testing.T) {
 	})
 }
 
-// The finisher's region has yet to hear of the delete, so it makes the value a rival of the fill.
+// The finisher's region has yet to hear of the delete, so it gives the value a dot that the miss did not see.
 func TestAnAtomicWriteThatIsFinishedBehindACutErasesNoFill(t *testing.T) {
-	expectFailure(t, "an atomic write that is finished late", "got w[-1], not", Chaos, []int{4, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
 		w.keys[0].fills = true
 		far := w.regions[1][0]
 		_, _, mendEntry := w.leaveUnapplied()

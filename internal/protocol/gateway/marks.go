@@ -217,7 +217,7 @@ func (l *look) overlay() {
 func (op *Op) show(result *Result, record mvcc.Record) {
 	*result = Result{Version: record.Version, Ticket: result.Ticket, hint: op.request.Read.ReadsThrough && mvcc.IsHint(&record), outline: mvcc.Outline(&record)}
 	if miss := result.Ticket.Miss; miss != nil && miss.Version.Less(record.Version) {
-		miss.Version = record.Version
+		miss.Raise(record.Version)
 	}
 	op.now = max(op.now, mvcc.Reached(&record))
 	switch load := op.request.Read.Load; {

@@ -68,5 +68,5 @@ func (s *Store) Replaced(e *Entry) bool {
 	}
 	mark, marked := FirstMark(&e.Record)
 	beatenMark := marked && e.Coordinator != 0 && !record.Version.Less(mark.Version) && bytes.Equal(e.History, mark.Record().History)
-	return (e.hasOwnDot() && e.Version != all.prior || beatenMark) && all.beaten.At(e.log()) > e.From
+	return (e.hasOwnDot() || beatenMark) && e.Rank() != all.write && e.Rank() != all.prior && all.beaten.At(e.log()) > e.From
 }

@@ -37,6 +37,17 @@ func (w *writes) add(version stamp.Version, dots *stamp.Dots) {
 	}
 }
 
+// addMarks counts each mark as a copy of its write.
+func (w *writes) addMarks(ms marks) {
+	for _, m := range ms {
+		if m.hasDot() {
+			var dot stamp.Dots
+			dot.Raise(m.log, m.at)
+			w.add(m.Version, &dot)
+		}
+	}
+}
+
 func (w *writes) addLower(version stamp.Version, dots *stamp.Dots) {
 	switch {
 	case dots.Empty():
@@ -78,10 +89,19 @@ func (w *writes) below(v stamp.Version) stamp.Version {
 	return stamp.Version{}
 }
 
+// names reports whether the miss knows a write by its version, and so excuses every copy.
+func (m *Miss) names(v stamp.Version) bool { return v == m.Version || v == m.Replaced }
+
+// Raise takes in a higher write, which its reader found in a commit record.
+func (m *Miss) Raise(v stamp.Version) {
+	if m.Version.Time != m.Replaced.Time { // otherwise fills have climbed to Version, and it is no write's
+		m.Replaced = m.Version
+	}
+	m.Version = v
+}
+
 // sawWrites reports whether the miss saw each of the writes, or another copy of it.
 func (m *Miss) sawWrites(w *writes) bool {
-	saw := func(v stamp.Version, dots *stamp.Dots) bool {
-		return v == m.Version || v == m.Replaced || m.sawAll(dots)
-	}
+	saw := func(v stamp.Version, dots *stamp.Dots) bool { return m.names(v) || m.sawAll(dots) }
 	return m.sawAll(&w.beaten) && saw(w.write, &w.own) && saw(w.prior, &w.priorDots)
 }
