@@ -9,6 +9,8 @@ import (
 	"unsafe"
 )
 
+const listPath = "/proc/self/task/"
+
 // schedstats keeps each thread's file open, since opening costs far more than reading.
 var schedstats sync.Map
 
@@ -17,7 +19,7 @@ func readWaits() (thread int, sum waits) {
 	thread = syscall.Gettid()
 	fd, ok := schedstats.Load(thread)
 	if !ok {
-		fd, _ = syscall.Open("/proc/self/task/"+strconv.Itoa(thread)+"/schedstat", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+		fd, _ = syscall.Open(listPath+strconv.Itoa(thread)+"/schedstat", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 		schedstats.Store(thread, fd)
 	}
 	// An ordinary system call would wake the runtime's monitor.

@@ -17,4 +17,6 @@ type Progress struct {
 	Silence time.Duration
 	// Trip is the smoothed round trip.
 	Trip time.Duration
+	// Full says that the other end's system has all that has left, and takes no more until its program reads.
+	Full bool
 }
