@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"bufio"
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -36,11 +38,12 @@ func ListenAddr(addr string) string {
 	return addr
 }
 
-// handoff is a booking, or a probe to watch for, on its way to another region.
+// handoff is a booking, or a probe to watch for, on its way to another generator or region.
 type handoff struct {
 	Due     time.Time
 	Trip    *trip
 	Carried carried
+	Seed    uint64 // for the rest of the trip
 	Probe   string
 }
 
@@ -49,8 +52,12 @@ func (g *generator) handOver(to *region, h handoff) {
 		g.takeOver(to, h)
 		return
 	}
+	g.post(to.link, h)
+}
+
+func (g *generator) post(l *link, h handoff) {
 	select {
-	case to.link.queue <- h:
+	case l.queue <- h:
 	default:
 		g.meter.count(time.Now(), report.Counts{LostHandoffs: 1})
 	}
@@ -61,26 +68,34 @@ func (g *generator) takeOver(r *region, h handoff) {
 		g.newSession(r, uint64(h.Due.UnixNano())).watch(h.Probe, h.Due, report.VisibleFar)
 		return
 	}
-	s := g.newSession(r, h.Trip.ID^1<<63)
+	g.neighbours.guests.Add(1)
+	defer g.neighbours.guests.Add(-1)
+	s := g.newSession(r, h.Seed)
 	s.carried = h.Carried
 	h.Trip.travel(s, h.Due)
 }
 
 const (
 	linkQueue    = 16 << 10
+	linkBuffer   = 64 << 10
 	dialPatience = 2 * time.Second
 	redialPause  = 100 * time.Millisecond
 )
 
-// link carries handoffs to another region, through one of its generators.
+// link carries handoffs to another generator.
 type link struct {
 	queue chan handoff
+	// gather is the pause after each write.
+	gather time.Duration
 }
 
 // exchange is a generator's traffic with the others.
 type exchange struct {
-	g                  *generator
-	listener           net.Listener
+	g        *generator
+	listener net.Listener
+	links    []*link
+	// closing ends each link once it has sent what it has.
+	closing            chan struct{}
 	sending, receiving sync.WaitGroup
 	accepting          sync.WaitGroup
 	ctx                context.Context
@@ -90,34 +105,41 @@ type exchange struct {
 // openExchange starts taking handoffs, and opens a link to every region that
 // another generator loads.
 func (g *generator) openExchange() (*exchange, error) {
-	x := &exchange{g: g}
+	x := &exchange{g: g, closing: make(chan struct{})}
 	x.ctx, x.cancel = context.WithCancel(context.Background())
-	if len(g.own) == len(g.regions) {
+	if len(g.own) == len(g.regions) && !g.cfg.Roam {
 		return x, nil
 	}
 	var err error
 	if x.listener, err = net.Listen("tcp", ListenAddr(g.cfg.Generators[g.cfg.Index].Addr)); err != nil {
 		return nil, fmt.Errorf("listening for other generators: %w", err)
 	}
-	x.accepting.Go(x.accept)
 	rank := slices.Index(g.own[0].generators, g.cfg.Index)
 	for _, r := range g.regions {
 		if r.entries == nil {
-			r.link = &link{make(chan handoff, linkQueue)}
-			x.sending.Go(func() { x.keepLink(r, rank) })
+			r.link = x.openLink(r.generators, rank, 0)
 		}
 	}
+	if g.cfg.Roam {
+		x.linkNeighbours()
+	}
+	x.accepting.Go(x.accept)
 	return x, nil
 }
 
-// keepLink sends to the generator of r with the same rank as this one, and to
-// the next if that one is gone once the load has begun.
-func (x *exchange) keepLink(r *region, rank int) {
-	for x.send(r.link, x.g.cfg.Generators[r.generators[rank%len(r.generators)]].Addr) != nil && sleep(x.ctx, redialPause) {
-		if time.Now().After(x.g.joined) {
-			rank++
+// openLink sends to the one of some generators that has a rank, and to the next if that
+// one is gone once the load has begun.
+func (x *exchange) openLink(generators []int, rank int, gather time.Duration) *link {
+	l := &link{make(chan handoff, linkQueue), gather}
+	x.links = append(x.links, l)
+	x.sending.Go(func() {
+		for x.send(l, x.g.cfg.Generators[generators[rank%len(generators)]].Addr) != nil && sleep(x.ctx, redialPause) {
+			if time.Now().After(x.g.joined) {
+				rank++
+			}
 		}
-	}
+	})
+	return l
 }
 
 // send works one connection until it fails or the queue is closed.
@@ -128,17 +150,29 @@ func (x *exchange) send(l *link, addr string) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(x.ctx, func() { conn.Close() })()
-	enc := gob.NewEncoder(conn)
-	if err := enc.Encode(x.g.setup); err != nil {
+	out := bufio.NewWriterSize(conn, linkBuffer)
+	enc := gob.NewEncoder(out)
+	if err := errors.Join(enc.Encode(x.g.setup), out.Flush()); err != nil {
 		return err
 	}
-	for h := range l.queue {
-		if err := enc.Encode(h); err != nil {
-			x.g.meter.count(time.Now(), report.Counts{LostHandoffs: 1})
-			return err
+	for {
+		select {
+		case h := <-l.queue:
+			batch := []handoff{h}
+			for range len(l.queue) {
+				batch = append(batch, <-l.queue)
+			}
+			if err := errors.Join(enc.Encode(batch), out.Flush()); err != nil {
+				x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(len(batch))})
+				return err
+			}
+			time.Sleep(l.gather)
+		case <-x.closing:
+			if len(l.queue) == 0 {
+				return nil
+			}
 		}
 	}
-	return nil
 }
 
 func (x *exchange) accept() {
@@ -164,11 +198,13 @@ func (x *exchange) receive(conn net.Conn) {
 		return
 	}
 	for {
-		var h handoff
-		if dec.Decode(&h) != nil {
+		var batch []handoff
+		if dec.Decode(&batch) != nil {
 			return
 		}
-		x.receiving.Go(func() { g.takeOver(g.own[0], h) })
+		for _, h := range batch {
+			x.receiving.Go(func() { g.takeOver(g.own[0], h) })
+		}
 	}
 }
 
@@ -179,19 +215,16 @@ func (x *exchange) close(patience time.Duration) {
 	if x.listener == nil {
 		return
 	}
-	defer time.AfterFunc(patience, x.cancel).Stop()
-	var links []*link
-	for _, r := range x.g.regions {
-		if r.link != nil {
-			links = append(links, r.link)
-			close(r.link.queue)
-		}
+	if x.g.cfg.Roam {
+		x.awaitGuests()
 	}
+	defer time.AfterFunc(patience, x.cancel).Stop()
+	close(x.closing)
 	x.sending.Wait()
 	x.listener.Close()
 	x.accepting.Wait()
 	x.receiving.Wait()
-	for _, l := range links {
+	for _, l := range x.links {
 		x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(len(l.queue))})
 	}
 }

@@ -49,6 +49,7 @@ type generator struct {
 	checker       truth.Checker
 	regions, own  []*region
 	doors         []*door
+	neighbours    neighbours
 	meter         *meter
 	ledger        *ledger // nil unless verifying
 	born          time.Time
@@ -156,7 +157,7 @@ func (g *generator) schedule() error {
 	g.setup = report.Setup{
 		Store: store, Client: client, Start: g.meter.start.Round(time.Millisecond).UTC(), Seconds: int(c.Duration.Seconds()),
 		Rate: c.Rate, Keys: c.Keys, Preload: c.Preload, ValueBytes: c.ValueSize, JSON: c.Values == "json", Seed: c.Seed, DropToken: c.DropToken, Hot: c.Hot,
-		Regions: len(g.regions), Generators: max(1, len(c.Generators)),
+		Regions: len(g.regions), Generators: max(1, len(c.Generators)), Roam: c.Roam,
 	}
 	g.meter.record.Setup, g.meter.record.Generators = g.setup, []int{c.Index}
 	for _, r := range g.own {

@@ -150,10 +150,30 @@ func TestDistanceDoesNotThrottleValkeysPreload(t *testing.T) {
 	})
 }
 
-func TestGeneratorsHandOverAndMerge(t *testing.T) {
+func TestGeneratorsHandOverAndMerge(t *testing.T) { runOnThreeGenerators(t, testConfig(), &fake{}) }
+
+func TestRoamingHopsAreMadeAndCheckedOnOtherHosts(t *testing.T) {
 	cfg := testConfig()
+	cfg.Roam = true
+	runOnThreeGenerators(t, cfg, &fake{})
+	// With a store for each generator, a booking that changes its host misses its cart.
+	s := runGenerators(t, cfg, []string{"east", "east"}, func() *fake { return &fake{} }).Summary()
+	if bookings := s.Of(report.Booking).Count; bookings == 0 || s.Wrong < bookings {
+		t.Errorf("want a wrong answer for each booking:\n%s", s.Text(false))
+	}
+}
+
+func runOnThreeGenerators(t *testing.T, cfg Config, store *fake) {
+	s := runGenerators(t, cfg, []string{"east", "west", "west"}, func() *fake { return store }).Summary()
+	if s.Err() != nil || s.Of(report.BookingMoved).Count == 0 || s.LostHandoffs > 0 || s.GeneratorsHeard != 3 {
+		t.Errorf("want bookings finished by another generator:\n%s", s.Text(false))
+	}
+}
+
+// runGenerators runs one in each of the regions, and merges their records.
+func runGenerators(t *testing.T, cfg Config, regions []string, store func() *fake) *report.Record {
 	cfg.Rate, cfg.Duration, cfg.Warmup, cfg.Preload, cfg.Start = 20000, 2*time.Second, 0, 0, time.Now().Unix()+3
-	for _, region := range []string{"east", "west", "west"} {
+	for _, region := range regions {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -161,11 +181,10 @@ func TestGeneratorsHandOverAndMerge(t *testing.T) {
 		cfg.Generators = append(cfg.Generators, Peer{region, l.Addr().String()})
 		l.Close()
 	}
-	target := testTarget(&fake{})
 	records := make([]*report.Record, len(cfg.Generators))
 	var wg sync.WaitGroup
 	for i := range records {
-		cfg := cfg
+		cfg, target := cfg, testTarget(store())
 		cfg.Index = i
 		wg.Go(func() {
 			record, err := Run(t.Context(), cfg, target, io.Discard)
@@ -182,18 +201,16 @@ func TestGeneratorsHandOverAndMerge(t *testing.T) {
 		})
 	}
 	if wg.Wait(); t.Failed() {
-		return
+		t.FailNow()
 	}
 	all, err := report.Merge(records...)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s := all.Summary(); s.Err() != nil || s.Of(report.BookingMoved).Count == 0 || s.LostHandoffs > 0 || s.GeneratorsHeard != 3 {
-		t.Errorf("want bookings finished by another generator:\n%s", s.Text(false))
-	}
 	if _, err := report.Merge(records[0], records[0]); err == nil {
 		t.Error("merged one record with itself")
 	}
+	return all
 }
 
 func TestZipfFollowsTheLaw(t *testing.T) {

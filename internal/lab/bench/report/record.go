@@ -107,6 +107,7 @@ type Setup struct {
 	ValueBytes int       `json:"mean_value_bytes"`
 	JSON       bool      `json:"json_values,omitempty"`
 	Seed       uint64    `json:"seed"`
+	Roam       bool      `json:"roam,omitempty"`
 	DropToken  bool      `json:"drop_token"`
 	Hot        string    `json:"hot"`
 	Regions    int       `json:"regions"`

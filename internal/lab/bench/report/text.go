@@ -56,6 +56,9 @@ func (s *Summary) Text(timeline bool) string {
 	if set.JSON {
 		b.WriteString(", JSON values")
 	}
+	if set.Roam {
+		b.WriteString(", each hop on another host")
+	}
 	if set.DropToken {
 		b.WriteString(", token dropped")
 	}
