@@ -43,6 +43,7 @@ func (t *trip) roam(s *session, due time.Time) bool {
 // awaitGuests waits until no more trips can roam here, and those that did have ended or left.
 func (x *exchange) awaitGuests() {
 	sleep(x.ctx, time.Until(x.g.roamsUntil().Add(time.Second)))
-	for x.g.neighbours.guests.Load() > 0 && sleep(x.ctx, hopGap) {
+	for x.g.neighbours.guests.Load() > 0 && x.ctx.Err() == nil {
+		time.Sleep(hopGap)
 	}
 }
