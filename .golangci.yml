@@ -34,6 +34,10 @@ linters:
         protocol:
           files: ["${base-path}/internal/{shared,storage,auth}/**", "!$test"]
           deny: [pkg: github.com/waypoint-cache/waypoint/internal/protocol]
+        # A gateway also runs in a door, which has no replica.
+        gateway:
+          files: ["${base-path}/internal/protocol/{gateway,readrule}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/protocol/replica]
         transport:
           files: ["${base-path}/internal/{shared,storage,auth,protocol}/**", "!$test"]
           deny: [pkg: github.com/waypoint-cache/waypoint/internal/transport]

@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -73,7 +73,7 @@ func (op *Op) ReadsToo() bool { return op.heedsMarks() || op.Yielded() }
 // arrival returns a time that no stamp of this region had passed when the Op arrived. It is
 // stamp.Never if the clocks are in doubt.
 func (g *Gateway) arrival(op *Op) stamp.Time {
-	return min(g.clock.LatestAgo(min(g.waited(op), replica.MaxLateness))+g.env.Tuning.Heartbeat, stamp.Never)
+	return min(g.clock.LatestAgo(min(g.waited(op), nodeview.MaxLateness))+g.env.Tuning.Heartbeat, stamp.Never)
 }
 
 // ceiling returns a time that covers the writes of the Op's keys which came before it. Another
@@ -124,7 +124,7 @@ func (g *Gateway) timeOf(d *dated) stamp.Time {
 // datedByArrival reports whether a write is late, and loses to all that its client can have made since.
 func (g *Gateway) datedByArrival(d *dated) bool {
 	waited := g.waited(d.Op)
-	margin := g.timeOf(d) - (g.env.Now - min(waited, replica.MaxLateness))
+	margin := g.timeOf(d) - (g.env.Now - min(waited, nodeview.MaxLateness))
 	return g.late(d.Op) && margin <= max(maxMargin, waited/5)
 }
 

@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -13,7 +13,7 @@ type retain struct{ basic }
 
 func (c *retain) start(g *Gateway) {
 	op := c.Op
-	op.keys = append(op.keys, replica.LeaseKey)
+	op.keys = append(op.keys, keyspace.RetainKey)
 	for shard := range g.shardsInUse {
 		op.parts = append(op.parts, part{shard: shard, end: 1})
 	}

@@ -15,6 +15,8 @@ const (
 	// Silence is how long a peer may say nothing before it counts as out. It is a timeout
 	// too, but docs/guarantees.md names it, and the record of a group's uptime goes by it.
 	Silence = 250 * ms
+	// MaxLateness is how far back a write without an ID may be dated.
+	MaxLateness = 2 * stamp.Second
 )
 
 // The times that calls, replicas and recovery all go by.

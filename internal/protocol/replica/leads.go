@@ -6,9 +6,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// MaxLateness is how far back a write without an ID may be dated.
-const MaxLateness = 2 * stamp.Second
-
 // leads knows how far the versions that a replica holds were ahead of their stamps, as an ID
 // from a fast clock is. So it can bound those that had been written by some time.
 type leads struct {
@@ -45,7 +42,7 @@ func (l *leads) tick(now, mono stamp.Time) {
 	if l.since == 0 || l.leapt(now, mono) {
 		l.addSettled(now) // for a checkpoint, or a gateway that has yet to follow
 	}
-	if now-l.since > MaxLateness/2 {
+	if now-l.since > nodeview.MaxLateness/2 {
 		*l = leads{earlier: l.recent, since: now, rest: max(l.rest, l.earlier.upTo)}
 	}
 	l.offset = now - mono

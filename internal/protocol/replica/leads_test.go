@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -14,7 +15,7 @@ func TestACeilingCoversEveryEarlierWrite(t *testing.T) {
 	l.tick(start-stamp.Second, start-stamp.Second)
 	l.add(start+200*ms, start)
 	l.add(start+210*ms, start+205*ms)
-	for now := start + 205*ms; now < start+3*MaxLateness; now += 50 * ms {
+	for now := start + 205*ms; now < start+3*nodeview.MaxLateness; now += 50 * ms {
 		l.tick(now, now)
 		if got := l.ceiling(start); got < start+200*ms {
 			t.Errorf("after %v, the ceiling leads by %v", (now - start).Duration(), (got - start).Duration())

@@ -10,16 +10,13 @@ import (
 // leave some as they expire. So a restore holds a retention lease on each shard: no tombstone is
 // purged until Grace after the lease's last renewal. If it lapses, rows are refused; see unused.go.
 //
-// A renewal is an ordinary write of LeaseKey, and so outlives restarts and reaches every
+// A renewal is an ordinary write of keyspace.RetainKey, and so outlives restarts and reaches every
 // region. A replica purges up to a time only once it has every write from before that
 // time, so none can purge past a renewal that it has not seen.
 
-// LeaseKey has, in every shard, the lease's last renewal for its version.
-var LeaseKey = []byte(keyspace.ReservedPrefix + "retain")
-
 // leased reports whether the lease runs until a time.
 func (s *versions) leased(at stamp.Time) bool {
-	lease, _ := s.store.FindInMemory(keyspace.Hash(LeaseKey), LeaseKey, &mvcc.Everything)
+	lease, _ := s.store.FindInMemory(keyspace.Hash(keyspace.RetainKey), keyspace.RetainKey, &mvcc.Everything)
 	return lease.Version.Time != 0 && at <= lease.Version.Time+s.env.Tuning.Grace
 }
 

@@ -8,3 +8,6 @@ const ReservedPrefix = "\x00\xffwaypoint\x00"
 func Reserved(key []byte) bool {
 	return len(key) >= len(ReservedPrefix) && key[0] == 0 && string(key[:len(ReservedPrefix)]) == ReservedPrefix
 }
+
+// RetainKey has for its version, in every shard, the last renewal of the lease on tombstones.
+var RetainKey = []byte(ReservedPrefix + "retain")
