@@ -16,6 +16,13 @@ type fallbackLog struct {
 	nextWarn atomic.Int64 // an instant
 }
 
+// needsCache reports whether the session's past may have a value that no database could give. A mark
+// stands for writes of which nothing is known.
+func (s *Session) needsCache() bool {
+	past := s.state()
+	return len(past.marks) > 0 || token.HasValues(past.text)
+}
+
 // giveUncached gives a slot its loaded row. It tells the operator, and the session, for
 // which the cache may hold an older one.
 func (c *Client) giveUncached(ctx context.Context, s *slot, cause error) {

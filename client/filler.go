@@ -95,7 +95,7 @@ func (f *filler) get(ctx context.Context) error {
 	}
 	f.dropFound()
 	switch {
-	case Retryable(err):
+	case Retryable(err) && !session.needsCache():
 		return f.fallBack(ctx, err)
 	case err != nil || len(f.missing) == 0:
 		return err
@@ -149,7 +149,7 @@ func (f *filler) read(ctx context.Context, withValues bool) error {
 
 // lookUp gives each slot its value, or else any ticket.
 func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) error {
-	b, err := c.beginQuick(ctx)
+	b, err := c.beginLookUp(ctx)
 	if err != nil {
 		return err
 	}
@@ -169,10 +169,11 @@ func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) e
 		return err
 	}
 	for i, s := range slots {
-		// The server has judged the value. One that was set has no generation.
-		s.value, s.ticket = bytes.TrimPrefix(values[2*i], s.generation), values[2*i+1]
+		s.value, s.ticket = values[2*i], values[2*i+1]
 		if s.absent = string(s.ticket) == "ABSENT"; s.absent {
 			s.value = nil
+		} else if string(s.ticket) != "WRITTEN" {
+			s.take(s.value)
 		}
 	}
 	return nil
@@ -369,7 +370,7 @@ func knownRevision(err error) (revision int64) {
 }
 
 func (c *Client) quickRead(ctx context.Context, keys []string) ([][]byte, error) {
-	b, err := c.beginQuick(ctx, keys...)
+	b, err := c.beginLookUp(ctx, keys...)
 	if err != nil {
 		return nil, err
 	}

@@ -22,12 +22,11 @@ func (c *Client) Sync(ctx context.Context) error {
 		return err
 	}
 	s.noteClient(c)
-	return c.sync(ctx, s, false, "ALL")
+	return c.sync(ctx, s, "ALL")
 }
 
-// resolveMarks comes before each call. A sync waits for other regions, so its time does not show
-// that the cache is silent. A quick call finds that out by a command which needs no other server.
-func (c *Client) resolveMarks(ctx context.Context, s *Session, quick bool) error {
+// resolveMarks comes before each call.
+func (c *Client) resolveMarks(ctx context.Context, s *Session) error {
 	s.noteClient(c)
 	marks := s.state().marks
 	if mark := c.mark.Load(); mark != nil && c.opts.SeveralClusters {
@@ -36,28 +35,14 @@ func (c *Client) resolveMarks(ctx context.Context, s *Session, quick bool) error
 	if len(marks) == 0 {
 		return nil
 	}
-	if quick {
-		if err := c.checkAnswers(ctx, s); err != nil {
-			return err
-		}
-	}
-	return c.sync(ctx, s, quick)
+	return c.sync(ctx, s)
 }
 
-func (c *Client) checkAnswers(ctx context.Context, s *Session) error {
-	b := c.newBatch()
-	defer b.release()
-	b.session, b.token = s, token.New
-	b.makeQuick()
-	b.addKeyless(0, "WP.MERGE", token.New)
-	return b.run(ctx)
-}
-
-func (c *Client) sync(ctx context.Context, s *Session, failFast bool, options ...string) error {
+func (c *Client) sync(ctx context.Context, s *Session, options ...string) error {
 	before, start := s.state(), time.Now()
 	b := c.newBatch()
 	defer b.release()
-	b.session, b.token, b.failFast = s, c.spell(before.text), failFast
+	b.session, b.token = s, c.spell(before.text)
 	b.addKeyless(0, "WP.SYNC", append([]string{before.marks.JoinTo(b.token)}, options...)...)
 	err := b.run(ctx)
 	if c.opts.Trace != nil {

@@ -33,7 +33,7 @@ func TestAStreamHasTheMarkOfARestartedRegion(t *testing.T) {
 	})
 }
 
-func TestASyncPutsOffOnlyTheFallbackThatItsOwnTripWouldCause(t *testing.T) {
+func TestNoRowOfTheDatabaseStandsInForWhatAMarkCovers(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault       func(*fakeRegion)
 		want        string
@@ -42,11 +42,11 @@ func TestASyncPutsOffOnlyTheFallbackThatItsOwnTripWouldCause(t *testing.T) {
 		"slow": {want: "cached", least: 2 * time.Second, most: 5 * time.Second, fault: func(f *fakeRegion) {
 			f.with(func() { f.syncTakes = 2 * time.Second })
 		}},
-		"refused": {want: "loaded", most: 300 * time.Millisecond, fault: func(f *fakeRegion) {
+		"refused": {least: 4 * time.Second, most: 5 * time.Second, fault: func(f *fakeRegion) {
 			f.answerWith(func(r request) string { return map[string]string{"WP.SYNC": "-TRYAGAIN cut off\r\n"}[r.words[0]] })
 		}},
-		"silent": {want: "loaded", least: 300 * time.Millisecond, most: 400 * time.Millisecond, fault: func(f *fakeRegion) {
-			f.with(func() { f.delay = 2 * time.Second })
+		"silent": {least: 4 * time.Second, most: 6 * time.Second, fault: func(f *fakeRegion) {
+			f.with(func() { f.delay = 10 * time.Second })
 		}},
 	} {
 		scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, cache *client.Client) {
@@ -55,7 +55,7 @@ func TestASyncPutsOffOnlyTheFallbackThatItsOwnTripWouldCause(t *testing.T) {
 			c.fault(f)
 			began := time.Now()
 			row, err := cache.GetOrLoad(client.WithSession(ctx, session), "cached", 0, func(context.Context) ([]byte, error) { return []byte("loaded"), nil })
-			if took := time.Since(began); string(row) != c.want || err != nil || took < c.least || took > c.most {
+			if took := time.Since(began); string(row) != c.want || client.Retryable(err) != (c.want == "") || took < c.least || took > c.most {
 				t.Errorf("%s: got %q, %v after %v", name, row, err, took)
 			}
 		})

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
@@ -43,6 +42,8 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	if value != nil && !hint && m.writes[at].isOf(option(options, "GROUP")) {
 		if out = resp.AppendBulk(out, value); m.writes[at].noRow {
 			return resp.AppendBulk(out, "ABSENT"), nil
+		} else if m.writes[at].madeAt != 0 {
+			return resp.AppendBulk(out, "WRITTEN"), nil
 		}
 		return resp.V2.AppendNull(out), nil
 	}
@@ -65,7 +66,7 @@ func (w write) isHint() bool { return w.madeAt != 0 && w.revision >= 0 }
 
 // isOf reports whether a read with a generation takes the write. One that was set is in no group.
 func (w write) isOf(generation string) bool {
-	return bytes.HasPrefix(w.value, []byte(generation)) || w.madeAt != 0 && keyspace.GenerationOf(w.value) == nil
+	return bytes.HasPrefix(w.value, []byte(generation)) || w.madeAt != 0
 }
 
 // revisions returns those of a key's visible writes from the last minute.

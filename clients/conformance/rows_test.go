@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -72,8 +73,19 @@ func setInAGroup(s *stage) {
 	s.want("ok 1/0 second second", s.east, invalidate, warm, read, s.get("k"))
 	s.token += "." + token.BypassOf([]byte(read.Key))
 	s.want("second ok third", s.west, read, step{Op: "atomic", Key: s.key("other"), Keys: warm.Keys, Value: "third"}, read)
-	// A backup's row keeps its generation even if it is written back, and a fill with no group is no Set.
-	s.want("ok loaded", s.east, s.set("k", "1700000000000000-0123456789abcdef:restored"), read)
+	current, _, err := s.cluster.Client("us-east-1").Get(client.WithSession(s.Context(), testutil.Must(client.Import(s.token))), keyspace.GroupPrefix+group)
+	must(s.T, err)
+	for _, bypassed := range []bool{true, false} { // only the second reads with WP.ROWS
+		if !bypassed {
+			t := testutil.Must(token.Parse([]byte(s.token)))
+			t.Bypass = token.Bypass{}
+			s.token = t.String()
+		}
+		for _, value := range []string{"1700000000000000-0123456789abcdef:set", string(current) + "set"} {
+			s.want("ok "+value+" "+value, s.east, s.set("k", value), read, s.get("k"))
+		}
+	}
+	// A fill with no group is no Set.
 	s.want("alone grouped", s.east, s.row("moved", "", "alone 1", "alone 1"), s.row("moved", group, "grouped 1", "grouped 1"))
 }
 
@@ -218,6 +230,48 @@ func bypassedRow(s *stage) {
 	s.want("399", s.west, s.row("full", "", "480 1", "399 1"))
 }
 
+// Each request has only the token of the one before.
+func fallbackHidesNoSet(s *stage) {
+	down, group := s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), s.key("group")
+	quote := s.row("fare", "", "480 1", "480 1")
+	s.want("480 480 30 ok ok", s.east, quote, s.get("fare"), s.row("tax", group, "30 1", "30 1"), s.del("fare"), step{Op: "invalidate", Group: group})
+	onlyRows := s.token
+	s.want("480", down, quote)
+
+	s.token = onlyRows
+	s.want("ok", s.east, s.set("fare", "399"))
+	s.want("!TRYAGAIN", down, quote)
+	var refusals atomic.Int32
+	s.want("399", s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.ROWS" && refusals.Add(1) <= 3 {
+			return []byte("-TRYAGAIN as the story has it\r\n")
+		}
+		return pass()
+	}), quote)
+
+	s.cluster.AwaitVisible(s.T, s.token)
+	s.token = onlyRows
+	s.want("399", s.west, quote)
+	s.token += "." + onlyRows
+	s.want("!TRYAGAIN", down, quote)
+
+	// No server sees this token, which has every part that a client must skip.
+	full := token.Token{Cluster: 1, Now: 1 << 40, Era: 1 << 14, Bypass: token.Bypass{Keys: 1, At: 5}, Restart: 9, Before: stamp.Vector{1, 0, 2}}
+	for want, values := range map[string]bool{"480": false, "!BADTOKEN": true} {
+		refusals.Store(0)
+		full.Values = values
+		s.token = full.String()
+		s.want(want, s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+			if words[0] != "WP.LOAD" {
+				return pass()
+			} else if values && refusals.Add(1) > 3 {
+				return []byte("-BADTOKEN as the story has it\r\n")
+			}
+			return []byte("-TRYAGAIN as the story has it\r\n")
+		}), quote)
+	}
+}
+
 // keyApartFrom returns a name whose key a bypass can tell from that of other.
 func (s *stage) keyApartFrom(other, name string) string {
 	for token.BypassOf([]byte(s.key(name))) == token.BypassOf([]byte(s.key(other))) {
@@ -344,8 +398,8 @@ func deleteBehindACut(s *stage) {
 func mergeBeforeAFallback(s *stage) {
 	var branches []string
 	for i := range 9 {
-		set, session := s.another("us-east-1")
-		set(strconv.Itoa(i), "v")
+		session := client.NewSession()
+		must(s.T, s.cluster.Client("us-east-1").Del(client.WithSession(s.Context(), session), s.key(strconv.Itoa(i))))
 		branches = append(branches, session.Export())
 	}
 	s.token = strings.Join(branches, ".")

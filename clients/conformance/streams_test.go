@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -161,7 +160,8 @@ func streamedPage(s *stage) {
 // call fall back, so the story asks for one call that did not.
 func syncBeforeARow(s *stage) {
 	s.want("ok", s.east, s.set("k", "set"))
-	marked := s.token + "." + string(resptest.Dial(s.T, s.east[0]).Do("WP.PIN", "new").Text)
+	mark := string(resptest.Dial(s.T, s.east[0]).Do("WP.PIN", "new").Text)
+	marked := s.token + "." + mark
 	read := s.load("k", func() string { return "loaded" })
 	slow := s.relayWith(s.west[0], func(words []string) bool {
 		if words[0] == "WP.SYNC" {
@@ -174,19 +174,8 @@ func syncBeforeARow(s *stage) {
 		return got == "set"
 	})
 
-	var syncs atomic.Int32
-	cutOff := s.relayTo(s.west[0], func(words []string, pass func() []byte) []byte {
-		if words[0] != "WP.SYNC" {
-			return pass()
-		}
-		syncs.Add(1)
-		return []byte("-TRYAGAIN as the story has it\r\n")
-	})
-	s.token = marked
-	s.want("loaded", cutOff, read)
-	if syncs.Load() > 8 { // as in mergeBeforeAFallback
-		s.spoil("the sync was tried %d times before the turn to the database", syncs.Load())
-	}
+	s.token = "new." + mark // the stream's header left before the Set
+	s.want("!TRYAGAIN", s.refusing("TRYAGAIN", "WP.SYNC"), read)
 }
 
 func cookieDomain(s *stage) {

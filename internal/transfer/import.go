@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
+	"slices"
 	"sync"
 
+	"github.com/valkey-io/valkey-go"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // ErrForgotten refuses rows that were read before the transfer began.
@@ -72,24 +77,60 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	return err
 }
 
-// Overwrite makes an ordinary write of each row that has not expired, whatever its key has.
+// Overwrite stores each row that has not expired, whatever its key has. It makes ordinary writes, but those are
+// in no group. So it deletes the key of a group's row, and then fills it.
 func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) error {
 	return l.spread(ctx, thatFit(rows), func(ctx context.Context, r *region, batch []Row) error {
 		var commands [][]string
-		for i := range batch {
-			generation, err := l.generationOf(ctx, r, batch[i].Group, false)
+		grouped := map[string]deletedRow{}
+		for _, row := range batch {
+			generation, err := l.generationOf(ctx, r, row.Group, false)
 			if err != nil {
 				return err
 			}
-			if row := &batch[i]; !l.expired(row) {
-				commands = append(commands, l.setCommand(row, generation+string(row.Value)))
+			switch value := generation + string(row.Value); {
+			case l.expired(&row):
+			case keyspace.OfGroup([]byte(row.Key)) || generation == "" && keyspace.GenerationOf(row.Value) == nil:
+				delete(grouped, row.Key)
+				commands = append(commands, l.setCommand(&row, value))
+			default:
+				row.Value, row.Revision = []byte(value), 0 // no revision may refuse it
+				grouped[row.Key] = deletedRow{&row, len(commands)}
+				commands = append(commands, []string{"WP.DEL", row.Key, "new", "ID", "*"})
 			}
 		}
-		done, err := r.store(ctx, commands)
-		done.Expired = len(batch) - len(commands)
-		l.count(done)
+		replies, err := r.doAll(ctx, commands)
+		if err == nil {
+			err = l.fillDeleted(ctx, r, slices.Collect(maps.Values(grouped)), replies)
+		}
+		l.count(Totals{Cached: len(replies), Expired: len(batch) - len(commands)})
 		return err
 	})
+}
+
+// deletedRow is a row, and the place in a batch of the command that deletes its key.
+type deletedRow struct {
+	*Row
+	place int
+}
+
+func (l *Loader) fillDeleted(ctx context.Context, r *region, rows []deletedRow, replies []valkey.ValkeyResult) error {
+	var loads, fills [][]string
+	for _, row := range rows {
+		token, _ := replies[row.place].ToString() // an empty one is refused
+		loads = append(loads, []string{"WP.LOAD", row.Key, token})
+	}
+	lookups, err := r.lookUp(ctx, loads)
+	if err != nil {
+		return err
+	}
+	for i, row := range rows {
+		if lookups[i].ticket != "" { // or else a later write has come
+			fills = append(fills, l.fillCommand(row.Row, "", &lookups[i], ofAnyAge))
+		}
+	}
+	_, err = r.doAll(ctx, fills)
+	return err
 }
 
 func (l *Loader) setCommand(row *Row, value string) []string {

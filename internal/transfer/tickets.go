@@ -36,7 +36,9 @@ func (r *region) lookUp(ctx context.Context, commands [][]string) ([]lookup, err
 		for j, text := range []*string{&found.token, &found.value, &found.ticket} {
 			*text, _ = fields[j].ToString() // a nil is left empty
 		}
-		found.found = !fields[1].IsNil()
+		if found.found = !fields[1].IsNil(); found.found {
+			found.ticket = ""
+		}
 	}
 	return lookups, nil
 }

@@ -2,6 +2,7 @@ import { createHash } from "node:crypto";
 import { hasCode } from "./errors.js";
 import { GROUP_PREFIX } from "./group.js";
 import type { Session } from "./session.js";
+import { hasValues } from "./token.js";
 
 // A session that has the database's word on a key, which the cache lacks, must not then get an older row from the cache.
 // That word may be a row that the cache did not take, or an absence that it did not. So the token gains a part, "db-" and
@@ -27,6 +28,9 @@ export class Fallbacks {
     process.emitWarning(`rows are coming from the database without being cached (${this.count} so far): ${told}`, "WaypointWarning");
   }
 }
+
+/** Whether the session's past may have a value that no database could give. A mark stands for writes of which nothing is known. */
+export const needsCache = (session: Session): boolean => session.marks().size > 0 || session.tokens().some(hasValues);
 
 const isPart = (token: string) => /^db-[\da-f]{16}$/.test(token);
 

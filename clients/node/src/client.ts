@@ -1,4 +1,4 @@
-import { Fallbacks } from "./bypass.js";
+import { Fallbacks, needsCache } from "./bypass.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
@@ -236,7 +236,7 @@ export class Client {
    */
   async sync(): Promise<void> {
     const { session } = this;
-    await this.#merger.sync(session, session.marks(), false, "ALL");
+    await this.#merger.sync(session, session.marks(), "ALL");
   }
 
   /**
@@ -270,7 +270,7 @@ export class Client {
       fallbacks: this.#shared.fallbacks,
       now: () => this.region.now,
       using: (other) => this.#using(other).#quick,
-      call: (name, before, after) => handle.#call(name, before, after, { quick: true }),
+      call: (name, before, after) => handle.#call(name, before, after, { quick: name === "WP.FILL" || !needsCache(session) }),
       together: (calls) => handle.#together(calls),
     };
   }
@@ -279,11 +279,12 @@ export class Client {
   async #together<T>(calls: ((cache: Cache) => Promise<T>)[]): Promise<T[]> {
     if (calls.length < 2) return Promise.all(calls.map((call) => call(this.#quick)));
     const { session } = this;
-    const sent = await this.#merger.beforeCall(session, this.#merger.patience(true));
+    const quick = !needsCache(session);
+    const sent = await this.#merger.beforeCall(session, this.#merger.patience(quick));
     const page = Session.import(forServer(sent));
     const cache = this.#using(page).#quick;
     const results = await Promise.all(calls.map((call) => call(cache))).finally(() => (session.broken ||= page.broken));
-    const patience = this.#merger.patience(true);
+    const patience = this.#merger.patience(quick);
     await this.#merger.downTo(FEW_TOKENS, page, patience);
     session.advance(sent, page.export());
     await this.#merger.afterCall(session, patience);

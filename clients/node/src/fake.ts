@@ -3,7 +3,7 @@ import { bypassedKeys } from "./bypass.js";
 import { Client } from "./client.js";
 import { ID_LIFE_MS } from "./clock.js";
 import { WaypointError } from "./errors.js";
-import { hasGeneration } from "./group.js";
+import { GROUP_PREFIX } from "./group.js";
 import { STANDBY_LAG_MS } from "./load.js";
 import { MAX_CLUSTERS, openHomes } from "./outlet.js";
 import type { Backend, Options } from "./region.js";
@@ -157,7 +157,9 @@ class Model implements Backend {
       case "WP.MGET": {
         const past = this.#afterReading(args.slice(0, -1), args.at(-1));
         const places = args.slice(0, -1).map((key) => this.#newest(String(key), past));
-        return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? this.#row(place) : this.#value(place)))];
+        const grouped = args.some((key) => String(key).startsWith(GROUP_PREFIX));
+        const row = (place: number) => (grouped && this.writes[place]?.madeAt ? null : this.#row(place));
+        return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? row(place) : this.#value(place)))];
       }
       case "WP.LOAD": {
         const past = this.#afterReading([key], args[1]);
@@ -167,8 +169,8 @@ class Model implements Backend {
         const generation = String(option(args.slice(2), "GROUP") ?? "");
         if (args.at(-1) === "ABSENT" && noRow?.startsWith(generation)) return [this.#tokenOf(past), Buffer.from(noRow), Buffer.from("ABSENT")];
         const needsPrimary = noRow !== undefined || (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
-        const inNoGroup = this.writes[seen]?.madeAt && !hasGeneration(String(value));
-        const hit = value !== null && (inNoGroup || String(value).startsWith(generation));
+        if (value && w?.madeAt) return [this.#tokenOf(past), value, Buffer.from("WRITTEN")];
+        const hit = value !== null && String(value).startsWith(generation);
         return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from((needsPrimary ? "!" : "") + this.#ticket(key, seen))];
       }
       case "WP.SET":

@@ -10,8 +10,6 @@ export const groupKey = (group: string): string => GROUP_PREFIX + group;
 
 export const newGeneration = (atMs: number): Buffer => Buffer.from(`${Math.floor(1000 * atMs)}-${randomBytes(8).toString("hex")}:`);
 
-export const hasGeneration = (value: string): boolean => /^\d{1,19}-[\da-f]{16}:/.test(value);
-
 export function beganMs(generation: Buffer): number {
   const micros = /^(\d+)-/.exec(String(generation))?.[1];
   return micros ? Number(micros) / 1000 : Infinity;

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Fallbacks, isMarked, mark } from "./bypass.js";
+import { type Fallbacks, isMarked, mark, needsCache } from "./bypass.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
@@ -48,7 +48,7 @@ export interface Cache {
   using(session: Session): Cache;
   /** Cluster time in milliseconds. */
   now(): number;
-  /** Runs "name before... token after..." in the session, and soon gives up on a cache that is out of reach. */
+  /** Runs "name before... token after..." in the session, and soon gives up on a cache that is out of reach, if it can do without. */
   call(name: string, before: (string | Buffer)[], after?: Argument[]): Promise<(Buffer | null)[]>;
   /**
    * Makes calls in parallel. Each reply has a token. If they cannot be merged, this fails and the session gains none, or
@@ -107,7 +107,7 @@ class Slot {
     this.absent = String(ticket) === "ABSENT";
     if (this.absent) return;
     [this.value, this.ticket] = [stored, ticket];
-    this.take(stored);
+    if (String(ticket) !== "WRITTEN") this.take(stored);
   }
 
   /** Takes a stored value, if that is of its generation. */
@@ -149,7 +149,7 @@ export class Filler {
       await this.#read(!isMarked(this.cache.session));
       refusal = await this.#awaitTurn();
     } catch (error) {
-      if (!outOfReach(error)) throw error;
+      if (!outOfReach(error) || needsCache(this.cache.session)) throw error;
       refusal = error;
     }
     if (refusal) await this.#fallBack(refusal);

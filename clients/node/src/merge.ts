@@ -4,7 +4,7 @@ import { delayUntil } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { forServer, joined, NEW } from "./token.js";
+import { forServer, joined } from "./token.js";
 import { type Call, traced, type Wait } from "./trace.js";
 
 /** How many tokens a session may hold before they are merged. */
@@ -22,8 +22,8 @@ export interface Patience {
 
 export class Merger {
   readonly #underWay = new WeakMap<Session, Promise<void>>();
-  /** Parallel calls of like patience share a sync, unless a mark has arrived since it left. */
-  readonly #syncs = new WeakMap<Session, { arrival: number; quick: boolean; done: Promise<void> }>();
+  /** Parallel calls share a sync, unless a mark has arrived since it left. */
+  readonly #syncs = new WeakMap<Session, { arrival: number; done: Promise<void> }>();
 
   constructor(private readonly region: Backend, private readonly severalClusters: boolean, private readonly trace?: (call: Call) => void) {}
 
@@ -44,27 +44,26 @@ export class Merger {
   async beforeCall(session: Session, patience: Patience): Promise<string[]> {
     const marks = session.marks();
     if (marks.size > 0) {
-      // A sync waits for other regions, so its time does not show that the cache is silent. This needs no other server.
-      if (patience.quick) await this.region.run("WP.MERGE", [NEW], undefined, true, undefined, patience.deadline);
-      await this.#resolve(session, marks, patience.quick);
+      await this.#resolve(session, marks);
+      // A sync waits for other regions, so its time does not show that the cache is silent.
       if (patience.quick) patience.deadline = this.patience(true).deadline;
     }
     return this.#few(session, patience);
   }
 
-  #resolve(session: Session, marks: ReadonlyMap<string, number>, quick: boolean): Promise<void> {
+  #resolve(session: Session, marks: ReadonlyMap<string, number>): Promise<void> {
     const [arrival, last] = [Math.max(...marks.values()), this.#syncs.get(session)];
-    if (last && last.arrival >= arrival && last.quick === quick) return last.done;
-    const done: Promise<void> = this.sync(session, marks, quick).finally(() => this.#syncs.get(session)?.done === done && this.#syncs.delete(session));
-    this.#syncs.set(session, { arrival, quick, done });
+    if (last && last.arrival >= arrival) return last.done;
+    const done: Promise<void> = this.sync(session, marks).finally(() => this.#syncs.get(session)?.done === done && this.#syncs.delete(session));
+    this.#syncs.set(session, { arrival, done });
     return done;
   }
 
-  /** Turns marks into an ordinary past. If `quick`, it soon gives up on refusals, but still has a whole call's time. */
-  async sync(session: Session, marks: ReadonlyMap<string, number>, quick: boolean, ...options: string[]): Promise<void> {
-    const patience = { ...this.patience(false), quick };
+  /** Turns marks into an ordinary past. */
+  async sync(session: Session, marks: ReadonlyMap<string, number>, ...options: string[]): Promise<void> {
+    const patience = this.patience(false);
     const sent = await this.#few(session, patience);
-    const run = (wait?: Wait) => this.region.run("WP.SYNC", [this.join([joined(sent, marks.keys())]), ...options], undefined, quick, wait, patience.deadline);
+    const run = (wait?: Wait) => this.region.run("WP.SYNC", [this.join([joined(sent, marks.keys())]), ...options], undefined, false, wait, patience.deadline);
     const reply = await (this.trace ? traced(this.trace, "WP.SYNC", run) : run()).catch(failIn(session));
     session.resolved(marks);
     session.advance(sent, String(reply));

@@ -25,11 +25,29 @@ export const joined = (tokens: readonly string[], marks: Iterable<string> = []):
 const BYPASS = /^db-(?!0{16})[\da-f]{16}$/;
 const HEADER_BYTES = 12;
 const SUM_BYTES = 4;
+const [RESTARTED, TIME_BYTES, AGE_BYTES] = [2, 7, 6];
 
 /** Whether each of the joined tokens is undamaged. Only a server can tell whether it is any good. */
 export function isWhole(text: string): boolean {
   const parts = text.split(SEPARATOR);
   return !hasTooManyMarks(parts) && parts.every((part) => part === NEW || part === BROKEN || BYPASS.test(part) || isMark(part) || unseal(part));
+}
+
+/**
+ * Whether its session may have written or read a value that only the cache has. Servers then pad the varint of the
+ * token's era with a zero byte. That follows the header, any bypass and any restart.
+ */
+export function hasValues(token: string): boolean {
+  if (!/^[Ad].{21}/.test(token)) return false;
+  const bytes = Buffer.from(token, "base64url");
+  const pastVarint = (from: number) => bytes.findIndex((byte, i) => i >= from && byte < 0x80) + 1;
+  let at = token.startsWith("d") ? pastVarint(pastVarint(HEADER_BYTES)) : HEADER_BYTES;
+  if (bytes[0]! & RESTARTED) {
+    const regions = (bytes[at + TIME_BYTES] ?? 0).toString(2).replaceAll("0", "").length;
+    at += TIME_BYTES + 1 + (regions && regions * AGE_BYTES + TIME_BYTES);
+  }
+  const last = pastVarint(at) - 1;
+  return last > at && bytes[last] === 0;
 }
 
 /** Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return. */

@@ -70,7 +70,7 @@ export class Warmer {
 
   async #warm(keys: string[]): Promise<void> {
     const lookups = await this.#lookUpAll([...new Set(keys)]);
-    const misses = lookups.filter(({ ticket }) => ticket);
+    const misses = lookups.filter(({ value, ticket }) => ticket && !value);
     const filled = misses.length > 0 ? await this.#loadAndFill(misses) : [];
     const tokens = new Set([...lookups.map(({ token }) => token), ...filled].flatMap((token) => token.split(".")));
     await this.target.merge(String(await this.target.region.run("WP.MERGE", [forServer([...tokens])])));

@@ -257,7 +257,8 @@ def test_no_call_passes_a_mark_that_cannot_be_resolved(fake: Fake, monkeypatch: 
     for name, *args in calls:
         with fails("TRYAGAIN"):
             getattr(fake.client, name)(*args)
-    assert fake.client.get_or_load("fare", lambda: "the primary's") == b"the primary's"
+    with fails("TRYAGAIN"):
+        fake.client.get_or_load("fare", lambda: "the primary's")
 
 
 def test_mark_that_comes_during_a_sync_stays(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -58,7 +58,7 @@ func (g *Gateway) ReadLocally(r *LocalRead, stores Stores, req *wire.Request) bo
 		return false
 	}
 	g.requestFor(t, r.Keys, req)
-	req.Read.ReadsThrough = r.ReadsThrough
+	req.Read.ReadsThrough, req.Read.OnlyRows = r.ReadsThrough, r.ReadsThrough && wire.NamesGroup(r.Keys)
 	req.Verb = wire.Read
 	if r.View {
 		until := g.pickView(t, req)
@@ -79,6 +79,7 @@ func (g *Gateway) ReadLocally(r *LocalRead, stores Stores, req *wire.Request) bo
 			return false
 		}
 		t.Saw(&reply.Past, reply.Now)
+		t.Values = t.Values || reply.Values[0].Written
 		if r.View {
 			r.Until.Cut.Limit(&reply.Until)
 			endBefore(&r.Until, reply.Values[0].Expires)

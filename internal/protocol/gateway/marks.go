@@ -198,7 +198,7 @@ func (l *look) overlay() {
 		if change.Retimes != nil && !result.yieldsTo(&record) {
 			continue
 		}
-		l.show(result, record)
+		l.show(result, l.Keys[m.Key], record)
 		if l.is(writes) {
 			l.unapplied = &atomicWrite{mark: m.Mark, changes: []Change{change}}
 		}
@@ -214,17 +214,17 @@ func (l *look) overlay() {
 }
 
 // show replaces a result by a record of a higher version.
-func (op *Op) show(result *Result, record mvcc.Record) {
+func (op *Op) show(result *Result, key []byte, record mvcc.Record) {
 	*result = Result{Version: record.Version, Ticket: result.Ticket, hint: op.request.Read.ReadsThrough && mvcc.IsHint(&record), outline: mvcc.Outline(&record)}
 	if miss := result.Ticket.Miss; miss != nil && miss.Version.Less(record.Version) {
 		miss.Raise(record.Version)
 	}
 	op.now = max(op.now, mvcc.Reached(&record))
-	switch load := op.request.Read.Load; {
+	switch load, written := op.request.Read.Load, wire.IsWritten(key, &record); {
 	case !mvcc.Live(&record, op.request.Now):
 		op.now = max(op.now, record.Expires)
-	case result.hint && !op.request.Read.KeepsHints:
+	case result.hint && !op.request.Read.KeepsHints, written && op.request.Read.OnlyRows:
 	case load == nil || load.Accepts(&record, record.Value):
-		result.Found, result.Value, result.Expires = true, record.Value, record.Expires
+		result.Found, result.Written, result.Value, result.Expires = true, written, record.Value, record.Expires
 	}
 }

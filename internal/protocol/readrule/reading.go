@@ -126,6 +126,8 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 			k.Value = wire.Value{Outline: k.Value.Outline}
 		}
 		k.Value.Hint = true
+	} else if k.Value.Written = k.Value.Found && wire.IsWritten(key, &k.Record); k.Value.Written && rd.req.Read.OnlyRows {
+		k.Value = wire.Value{Outline: k.Value.Outline}
 	}
 	return k
 }

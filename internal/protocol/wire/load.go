@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -15,8 +16,7 @@ const StandbyLag = mvcc.StandbyLag
 type LoadOptions struct {
 	// Prefix makes a miss of any value that does not begin with it.
 	Prefix []byte
-	// Group says that Prefix is a group's generation. A written value is in no group, so it is a hit
-	// too, unless it has a generation, as a row does that was written back from a backup.
+	// Group says that Prefix is a group's generation. A written value is in no group, so it is a hit too.
 	Group bool
 	// Absences makes a hit of a cached absence. It is then both found and a hint, as no value is.
 	Absences bool
@@ -40,9 +40,20 @@ func (o *LoadOptions) Tends() bool { return o.Release || o.Renew }
 // Accepts reports whether a live record is a hit, given its value as it was written.
 func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
 	if r.Flags&mvcc.Filled == 0 {
-		return bytes.HasPrefix(value, o.Prefix) || o.Group && keyspace.GenerationOf(value) == nil
+		return o.Group || bytes.HasPrefix(value, o.Prefix)
 	}
 	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || mvcc.ReadSince(r, o.Since))
+}
+
+// IsWritten reports whether a live record holds a value that no load could give again.
+func IsWritten(key []byte, r *mvcc.Record) bool {
+	return r.Flags&mvcc.Filled == 0 && !mvcc.IsHint(r) && !keyspace.OfGroup(key)
+}
+
+// NamesGroup reports whether a read-through call of these keys will look for a generation in front
+// of their values. Only a load can tell it that a value is written, and so has none.
+func NamesGroup(keys [][]byte) bool {
+	return len(keys) > 1 && slices.ContainsFunc(keys, keyspace.OfGroup)
 }
 
 // Leases reports whether the request is about a lease.

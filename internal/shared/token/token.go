@@ -31,6 +31,9 @@ type Token struct {
 	Cut stamp.Vector
 	// Visited has a bit for each region that the session has used.
 	Visited uint8
+	// Values says that the session may have written or read a value that only the cache has, and
+	// not just rows of a database. The database then cannot answer in the cache's place.
+	Values bool
 	// Restart names the latest start of a group from its disks alone that the token has
 	// heard of. Before has the times that it had until then, and Previous the restart
 	// that it named; see Cross.
@@ -83,6 +86,7 @@ func (t *Token) Merge(o *Token) {
 		t.Era = MixedEras
 	}
 	t.Visited |= o.Visited
+	t.Values = t.Values || o.Values
 	t.Bypass.merge(o.Bypass)
 	t.mergeBefore(o)
 	t.Saw(&o.Cut, o.Now)

@@ -13,6 +13,7 @@ import threading
 import time
 
 from ._group import GROUP_PREFIX
+from ._token import has_values
 from .errors import WaypointError
 from .session import Session
 
@@ -42,6 +43,11 @@ class Fallbacks:
         logging.getLogger("waypoint").warning(
             "rows are coming from the database without being cached (%d so far): %s", self.count, told
         )
+
+
+def needs_cache(session: Session) -> bool:
+    """Whether its past may have a value that no database could give. A mark stands for writes that are unknown."""
+    return bool(session._marks) or any(has_values(part) for token in session._branches() for part in token.split("."))
 
 
 def bypassed_keys(tokens: list[str]) -> int:

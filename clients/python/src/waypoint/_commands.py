@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from ._bypass import Fallbacks
+from ._bypass import Fallbacks, needs_cache
 from ._group import group_key
 from ._io import Word
 from ._lease import Renewer
@@ -159,8 +159,9 @@ class Commands:
     async def call_quickly(
         self, before: Sequence[Word], after: Sequence[Word] = (), session: Session | None = None
     ) -> list[bytes | None]:
-        """For a call that can turn to the database, and so soon gives up on a cache that is out of reach."""
-        return await self._call(before, after, quick=True, session=session)
+        """Soon gives up on a cache that is out of reach, if the call can do without it."""
+        session = session or Session.current()
+        return await self._call(before, after, quick=_can_give_up(before[0], session), session=session)
 
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]:
         """Pipelines calls like call_quickly's. An error takes its reply's place.
@@ -173,16 +174,17 @@ class Commands:
                 return [await self.call_quickly(*command) for command in commands]
             session, page = Session.current(), Session()
             session._last_client = self
-            sent = await self._merger.before_call(session, self._merger.patience(quick=True))
+            quick = _can_give_up(commands[0][0][0], session)
+            sent = await self._merger.before_call(session, self._merger.patience(quick))
             token = self._merger.join(sent)
-            replies = await self.backend.run_all([[*before, token, *after] for before, after in commands], quick=True)
+            replies = await self.backend.run_all([[*before, token, *after] for before, after in commands], quick)
             for i, reply in enumerate(replies):
                 if isinstance(reply, WaypointError):
                     session._note_failure(reply)
                 else:
                     own, *replies[i] = reply if isinstance(reply, list) else [reply]
                     page._advance((), own.decode())
-            patience = self._merger.patience(quick=True)
+            patience = self._merger.patience(quick)
             await self._merger.down_to(FEW_TOKENS, page, patience)
         except WaypointError as error:
             return [error] * len(commands)
@@ -237,6 +239,10 @@ class Commands:
         session._advance(sent, token.decode())
         await self._merger.after_call(session, patience)
         return values
+
+
+def _can_give_up(name: Word, session: Session) -> bool:
+    return name == "WP.FILL" or not needs_cache(session)
 
 
 def _identified(words: list[Word], write: Write, write_id: MessageId | None) -> tuple[list[Word], Write | None]:

@@ -5,7 +5,6 @@ it survives only if its miss saw every invalidation. Its time is one by which th
 """
 
 import math
-import re
 import secrets
 
 from ._io import Word
@@ -24,10 +23,6 @@ def new_generation(at: float) -> bytes:
 
 def prefix_option(generation: bytes, name: str = "GROUP") -> list[Word]:
     return [name, generation] if generation else []
-
-
-def has_generation(value: bytes) -> bool:
-    return bool(re.match(rb"\d{1,19}-[\da-f]{16}:", value))
 
 
 def began(generation: bytes) -> float:

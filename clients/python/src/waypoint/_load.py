@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-from ._bypass import Fallbacks, is_marked, mark
+from ._bypass import Fallbacks, is_marked, mark, needs_cache
 from ._group import GROUP_PREFIX, began, group_key, new_generation, prefix_option
 from ._io import Word
 from ._lease import PATIENCE, RENEW_EVERY, Renewer
@@ -75,7 +75,9 @@ class _Slot:
         """Takes the reply to a WP.LOAD, whose server has judged the value. One that was set has no generation."""
         self.absent = ticket == b"ABSENT"
         if not self.absent:
-            self.value, self.ticket = stored and stored.removeprefix(self.generation), ticket
+            self.value, self.ticket = stored, ticket
+            if ticket != b"WRITTEN":
+                self.take(stored)
 
     def take(self, stored: bytes | None) -> None:
         """Takes a stored value, if that is of its generation."""
@@ -119,7 +121,7 @@ class Filler:
             await self._read(with_values=not is_marked(Session.current()))
             refusal = await self._await_turn()
         except WaypointError as error:
-            if not error.retryable or isinstance(error, _WaitedOut):
+            if not error.retryable or isinstance(error, _WaitedOut) or needs_cache(Session.current()):
                 raise
             refusal = error
         if refusal:

@@ -64,9 +64,8 @@ class Merger:
     async def before_call(self, session: Session, patience: Patience) -> list[str]:
         """Returns the tokens to send."""
         if session._marks and patience.quick:
-            # A sync waits for other regions, so its time does not show that the cache is silent. This needs no other.
-            await self._backend.run(["WP.MERGE", NEW], quick=True, deadline=patience.deadline)
-            await self.sync(session, self.patience(quick=False)._replace(quick=True))
+            # A sync waits for other regions, so its time does not show that the cache is silent.
+            await self.sync(session, self.patience(quick=False))
             patience = self.patience(quick=True)
         elif session._marks:
             await self.sync(session, patience)

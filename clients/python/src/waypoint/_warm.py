@@ -97,8 +97,8 @@ class Warmer:
             loads.append(["WP.LOAD", key_word(key), past, *prefix_option(generation)])
         return {
             key: _Miss(generations[group][0], join([token.decode()]), ticket)
-            for key, group, (token, _, ticket) in zip(keys, groups, await self._send(loads), strict=True)
-            if ticket
+            for key, group, (token, value, ticket) in zip(keys, groups, await self._send(loads), strict=True)
+            if ticket and value is None
         }
 
     async def _generation_of(self, group: str | None) -> tuple[bytes, str]:

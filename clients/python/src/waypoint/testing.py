@@ -12,7 +12,7 @@ from weakref import WeakSet
 from ._bypass import bypassed_keys
 from ._clock import ID_LIFE
 from ._commands import Commands
-from ._group import has_generation
+from ._group import GROUP_PREFIX
 from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Write
@@ -201,7 +201,10 @@ class _Model:
         match words:
             case ["WP.ROWS", *keys, token]:
                 past = self._after_reading(keys, token)
-                return [self._token(past), *(self._row(self._newest(key, past)) for key in keys)]
+                places = [self._newest(key, past) for key in keys]
+                if any(isinstance(key, bytes) and key.startswith(GROUP_PREFIX.encode()) for key in keys):
+                    places = [-1 if place < 0 or self.writes[place].made_at else place for place in places]
+                return [self._token(past), *map(self._row, places)]
             case ["WP.GET" | "WP.MGET", *keys, token]:
                 past = self._after_reading(keys, token)
                 return [self._token(past), *(self._value(self._newest(key, past)) for key in keys)]
@@ -213,7 +216,8 @@ class _Model:
                     return [self._token(past), no_row, b"ABSENT"]
                 cached: Any = self._row(seen)
                 if cached is not None and _is_hit(cached, self.writes[seen], options):
-                    return [self._token(past), cached, None]
+                    written = self.writes[seen].made_at and "GROUP" in options
+                    return [self._token(past), cached, b"WRITTEN" if written else None]
                 hint = no_row is not None or cached != self._value(seen)
                 needs_primary = hint or -1 in self._revisions(key, past, self.elapsed)
                 return [self._token(past), None, b"!" * needs_primary + self._ticket(key, seen)]
@@ -332,8 +336,7 @@ def _without_marks(token: str) -> str:
 
 def _is_hit(value: bytes, write: _Write, options: Sequence[Word]) -> bool:
     """Whether a WP.LOAD takes a value. One that was set is in no group."""
-    in_no_group = write.made_at and not has_generation(value)
-    return value.startswith(_option(options, "PREFIX", b"" if in_no_group else _option(options, "GROUP", b"")))
+    return value.startswith(_option(options, "PREFIX", b"" if write.made_at else _option(options, "GROUP", b"")))
 
 
 def _changes(ops: Sequence[Word]) -> Iterator[Sequence[Word]]:
