@@ -69,6 +69,9 @@ func (c *atomic) check(g *Gateway) error {
 	if slices.ContainsFunc(c.Changes, func(ch Change) bool { return ch.TTL < 0 || ch.TTL > stamp.Never/2 }) {
 		return errTTL
 	}
+	if slices.ContainsFunc(c.Changes, func(ch Change) bool { return ch.Retimes != nil && mvcc.Decided(ch.Retimes) }) {
+		return errRetimesDecided
+	}
 	// Only a delete tells what each change found. Otherwise a key is looked up once,
 	// however often it is named: a hot key has many marks to go through.
 	last := lastChanges(c.Changes)

@@ -1,19 +1,154 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-type decide struct{ basic }
+// decide has a key's home run a command; see package decider.
+//
+// A Plain one first reads its key, so that its token covers the writes which this region has acknowledged.
+// Any other does so only if the home sends it back, as it does if the key has marks. Should that read find
+// a value which is only in a commit record, the key is given it, since a decider looks at no other shard.
+type decide struct {
+	write
+	// command is nil in an Expire, until that finds a decided record.
+	command []byte
+	// looks says that it reads its key, and applied is the last atomic write that it has sent there.
+	looks   bool
+	applied mvcc.Mark
+	// unsure says that a copy from an earlier round may yet be decided.
+	unsure bool
+}
 
-func (c *decide) start(g *Gateway) { g.finish(c.Op, errors.New("ERR this server makes no decisions")) }
-
-func (*decide) next(*Gateway) {}
+var errNotDecided = fmt.Errorf("%w the key's home is moving, or an atomic write of the key is unfinished; send the call again with the same token and ID", ErrTryAgain)
 
 // Watched returns the condition that the ith key is as this Op found it. It must be a Get for Outlines.
 func (op *Op) Watched(i int) *wire.Watch {
 	found := &op.Results[i]
 	return &wire.Watch{Found: found.Found, Version: found.Version, Retimed: found.retimed, At: op.request.Now}
+}
+
+func (c *decide) check(g *Gateway) error {
+	c.command, c.looks = c.Value, c.Plain
+	return c.write.check(g)
+}
+
+func (c *decide) admit(g *Gateway) (final bool, err error) {
+	if g.precedesUnheardEra(&c.Token, 0) { // its result's version may be of any age
+		return false, errUncovered
+	}
+	return c.write.admit(g)
+}
+
+func (c *decide) start(g *Gateway) {
+	if !g.plan(c.Op, c.Keys) {
+		return
+	}
+	if !c.looks {
+		c.send(g)
+		return
+	}
+	c.readsToo, c.request.Read.Versions = true, true
+	if c.request.Read.MaxValue = 1; c.unapplied != nil {
+		c.request.Read.MaxValue = 0
+	}
+	c.unapplied = nil
+	g.startRound(c.Op, wire.Fresh)
+}
+
+func (c *decide) next(g *Gateway) {
+	switch verb := c.request.Verb; {
+	case verb == wire.Write:
+		c.takeToken()
+		g.finish(c.Op, nil)
+	case !c.goesOn(g):
+	case verb == wire.Peek:
+		c.Token.Saw(&c.past, c.now)
+		g.startSnapshot(&c.look)
+	case c.unapplied != nil:
+		c.Token.Saw(&c.past, c.now)
+		c.applyFound(g)
+		c.forgetCommits()
+		c.beginAgain(errNotDecided)
+	default:
+		c.Token.Saw(&c.past, c.now)
+		c.send(g)
+	}
+}
+
+func (c *decide) takeToken() {
+	c.Token.Saw(&c.past, c.now)
+	c.Token.FoldPassed(&c.past)
+	c.readsToo = true
+}
+
+// applyFound gives the key a value that is only in a commit record. The atomic write's
+// gateway may be paused, and a finisher would come later than a call may wait.
+func (c *decide) applyFound(g *Gateway) {
+	a := c.unapplied
+	if a == nil || a.mark == c.applied || a.changes[0].Withheld != 0 {
+		return
+	}
+	change := &a.changes[0]
+	change.Key, change.Value, c.applied = bytes.Clone(change.Key), bytes.Clone(change.Value), a.mark
+	g.apply(a, c.Token)
+}
+
+func (c *decide) retake(g *Gateway) {
+	if c.request.Verb != wire.Write {
+		c.look.retake(g)
+		return
+	}
+	c.looks, c.unsure = true, c.unsure || c.parts[0].out > 1
+	c.beginAgain(errNotDecided)
+}
+
+// end keeps a refusal from promising that nothing was done, if that is not sure.
+func (c *decide) end(_ *Gateway, err error) error {
+	if c.unsure && err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrLost) {
+		return errUnacked
+	}
+	return err
+}
+
+func (c *decide) send(g *Gateway) {
+	c.decidedIn = g.env.Scopes.HomeOf(c.Keys[0], g.env.Map).Region
+	if err := g.checkHome(c.decidedIn); err != nil {
+		g.refuse(c.Op, err)
+		return
+	}
+	if !g.fixVersion(&c.write) {
+		return
+	}
+	args := &c.request.Write
+	args.Step, args.Above, args.Homebound = wire.DecideStep, c.Token.Now, false
+	args.Record = mvcc.Record{Version: cmp.Or(c.ID, c.version), Value: c.command}
+	args.Decision = wire.Decision{Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks, Watch: c.Watch}
+	g.startRound(c.Op, wire.Write)
+}
+
+// checkHome refuses at once a call that would wait in vain for its key's home.
+func (g *Gateway) checkHome(r stamp.Region) error {
+	switch region := g.env.Map.Regions[r]; {
+	case r == g.home:
+	case region.Gone():
+		return g.halted(r)
+	case !g.env.Map.Live(r) || region.Closed || g.listen(r) == nodeview.Unheard:
+		return fmt.Errorf("%w the key is decided in region %s, which this region does not hear from; nothing was done", ErrTryAgain, g.regionName(r))
+	case g.far.ops >= maxInFlight/4:
+		return errFarBusy
+	}
+	return nil
+}
+
+func (g *Gateway) halted(r stamp.Region) error {
+	return fmt.Errorf("%w region %s may have lost decisions of this key's shard; once the longest hold has ended, an operator must run `waypoint home resume`", ErrTryAgain, g.regionName(r))
 }

@@ -1,11 +1,10 @@
 package gateway
 
 import (
-	"bytes"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // An Expire reads its key, and then retimes the version that it found; see package
@@ -19,12 +18,10 @@ const longAgo stamp.Time = 1
 type retiming struct {
 	id     stamp.Version
 	target Result
-	// applied says that the target was only in a commit record, and has been sent to its key.
-	applied bool
 }
 
 type expire struct {
-	write
+	decide
 	retiming *retiming
 }
 
@@ -39,11 +36,15 @@ func (c *expire) admit(g *Gateway) (final bool, err error) {
 }
 
 func (c *expire) start(g *Gateway) {
+	if c.command != nil {
+		c.decide.start(g)
+		return
+	}
 	if c.enter(g); !g.plan(c.Op, c.Keys) {
 		return
 	}
 	c.request.Read.Versions = true
-	if c.unapplied != nil && !c.retiming.applied {
+	if c.unapplied != nil && c.unapplied.mark != c.applied {
 		c.request.Read.MaxValue = 0
 	}
 	c.unapplied = nil
@@ -56,6 +57,10 @@ func (c *expire) start(g *Gateway) {
 
 func (c *expire) next(g *Gateway) {
 	switch verb := c.request.Verb; {
+	case c.decides():
+		c.decided(g)
+	case c.command != nil:
+		c.decide.next(g)
 	case verb == wire.Write:
 		c.acknowledge(g)
 	case !c.goesOn(g):
@@ -71,10 +76,10 @@ func (c *expire) next(g *Gateway) {
 }
 
 func (c *expire) retake(g *Gateway) {
-	if c.request.Verb == wire.Write {
+	if c.request.Verb == wire.Write && !c.decides() {
 		c.again(errUnacked)
 	} else {
-		c.look.retake(g)
+		c.decide.retake(g)
 	}
 }
 
@@ -90,6 +95,8 @@ func (c *expire) aim(g *Gateway) {
 func (c *expire) found(g *Gateway) {
 	found := &c.Results[0]
 	switch {
+	case found.Type != table.String && c.retiming == nil:
+		c.decideInstead(g)
 	case found.retained && c.retiming == nil:
 		c.aim(g) // the value may be elsewhere, and must be deleted there
 	case !found.Found, c.retiming == nil && found.Expires == 0 && c.TTL == 0 && c.Deadline == 0:
@@ -123,7 +130,7 @@ func (c *expire) send(g *Gateway) {
 		c.again(errLargeWrites)
 		return
 	}
-	c.applyTarget(g)
+	c.applyFound(g)
 	id, expires := c.retiming.id, c.Deadline
 	if c.TTL != 0 {
 		expires = id.Time + c.TTL
@@ -137,16 +144,4 @@ func (c *expire) send(g *Gateway) {
 		c.request.Write.Record = mvcc.Retimed(c.retiming.target.outline, id, 0)
 	}
 	g.startRound(c.Op, wire.Write)
-}
-
-// applyTarget gives the key a value that is only in a commit record. The atomic write's
-// gateway may be paused, and a finisher would come later than an Expire may wait.
-func (c *expire) applyTarget(g *Gateway) {
-	a := c.unapplied
-	if a == nil || c.retiming.applied || a.changes[0].Withheld != 0 {
-		return
-	}
-	change := &a.changes[0]
-	change.Key, change.Value, c.retiming.applied = bytes.Clone(change.Key), bytes.Clone(change.Value), true
-	g.apply(a, c.Token)
 }

@@ -93,7 +93,9 @@ func (g *Gateway) aloneHas(r stamp.Region, t stamp.Time) bool {
 
 // routeFar makes a part of a new round far, if it is, and leaves its Op time to link.
 func (g *Gateway) routeFar(op *Op, p *part) {
-	if set := g.env.Map.SetOf(p.shard); !set.Has(g.home) {
+	if op.decides() && op.decidedIn != g.home {
+		p.far = farRoute{regions: [2]stamp.Region{op.decidedIn}, count: 1}
+	} else if set := g.env.Map.SetOf(p.shard); !set.Has(g.home) {
 		p.far = g.routeTo(set, op)
 	}
 	if !p.isFar() {
@@ -139,9 +141,15 @@ func (g *Gateway) timeFarPing(r stamp.Region, sent stamp.Time) {
 func (g *Gateway) chooseFar(op *Op, p *part) (best *peer, place int) {
 	m := g.env.Map
 	first, _, holds := m.Group(g.home, m.ShardIn(topology.Everywhere, p.shard)).Find(g.env.Self)
-	if op.request.Leases() {
+	switch {
+	case op.decides():
+		if best, place = g.chooseDecider(op, p); best != nil {
+			return best, place
+		}
+		first = firstDecider(p.shard)
+	case op.request.Leases():
 		first = int(keyspace.Hash(op.Keys[0]) % topology.Replicas)
-	} else if !holds {
+	case !holds:
 		first = int(g.env.Self / stamp.MaxRegions)
 	}
 	var ready *peer
@@ -177,6 +185,7 @@ func (g *Gateway) dispatchFar(op *Op, p *part, req *wire.Request) {
 	}
 	// Both speak of this region.
 	req.Read.Own, req.Write.Homebound = wire.Own{}, false
+	req.Write.Decision.Until = g.givesUpAt(op)
 	g.ask(to, place, p, req)
 }
 
@@ -185,7 +194,7 @@ func (g *Gateway) overdueFar(op *Op, p *part) bool {
 	if p.to != nil {
 		trip := g.farTrip(p.to.id.Region())
 		age := g.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime()
-		if age < trip+trip/8+g.holdLimit(op)+2*g.flushGap || op.request.Leases() && age < trip+leaseAfter {
+		if age < trip+trip/8+g.holdLimit(op)+2*g.flushGap || (op.request.Leases() || op.decides()) && age < trip+leaseAfter {
 			return false
 		}
 		if p.to.heardAt <= p.sentAt+trip {

@@ -32,9 +32,12 @@ func (g *Gateway) holdsAnswer(op *Op) bool {
 // answerAwaits returns a region that has answered an Op with a time beyond its held floor.
 // A floor that is further behind than an answer may wait does not count.
 func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
-	past, floor := op.Token.Past(), g.env.Floor()
+	past, floor, held := op.Token.Past(), g.env.Floor(), g.env.Hold.Regions
+	if op.decides() { // so that this region's reads show what it has been told of
+		held |= 1 << op.decidedIn
+	}
 	for r := range past {
-		if op.answeredIn&g.env.Hold.Regions&(1<<r) == 0 || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
+		if op.answeredIn&held&(1<<r) == 0 || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
 			past[r] = 0
 		}
 	}

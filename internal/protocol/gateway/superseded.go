@@ -28,7 +28,7 @@ const (
 
 // readsVersions reports whether a write begins with such a read.
 func (op *Op) readsVersions() bool {
-	return op.FixedVersion || op.ID.Time != 0 && op.version.Time <= op.Follows
+	return op.Kind != Decide && (op.FixedVersion || op.ID.Time != 0 && op.version.Time <= op.Follows)
 }
 
 func (g *Gateway) readVersions(op *Op) {

@@ -91,6 +91,12 @@ func liveRegions(m *topology.Map) (live uint8) {
 func (n *core) scopesStatus() ScopesStatus {
 	table := n.env.Scopes
 	status := ScopesStatus{Table: table, Version: table.Current().Version, Durable: table != nil && n.env.ScopesDurable()}
+	for _, s := range n.replicas {
+		at, inUse := s.HaltedAt()
+		if status.HaltedAt = max(status.HaltedAt, at); inUse {
+			status.Halted = append(status.Halted, s.Shard())
+		}
+	}
 	if !table.Changing() {
 		return status
 	}

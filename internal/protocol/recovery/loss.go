@@ -154,7 +154,7 @@ func (g *Gate) stopBeforeLosses(cut, until *stamp.Vector) {
 
 // AboveLosses returns the version that a fill must beat after a miss that found v.
 func (g *Gate) AboveLosses(v stamp.Version) stamp.Version {
-	if at := g.LastLoss(); v.Time < at {
+	if at := g.LastLoss(); v.Time < at && v != mvcc.MissOfDecided {
 		return stamp.Version{Time: at}
 	}
 	return v

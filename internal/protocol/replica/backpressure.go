@@ -130,6 +130,7 @@ func (s *writes) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
 	w := s.reads.newWaiter(from, req)
 	w.req.Write.Record.Value = bytes.Clone(req.Write.Record.Value)
 	w.req.Write.Record.History = bytes.Clone(req.Write.Record.History)
+	w.req.Write.Decision.Until = max(req.Write.Decision.Until, min(req.Write.Decision.Until, s.env.Now)+nodeview.MaxHold)
 	s.refuse(from, req.ID, wire.Held)
 	return w
 }

@@ -102,6 +102,7 @@ type groupUses struct {
 	repair     *repair
 	streams    *streams
 	reads      interface{ retryReads() }
+	decisions  interface{ progressed() }
 	copying    interface {
 		copyChanges(peer topology.NodeID)
 	}
@@ -128,8 +129,18 @@ type readsUses struct {
 	group      *group
 }
 
+type decisionsUses struct {
+	*holdings
+	neighbours *neighbours
+	journal    *journal
+	exposure   *exposure
+	group      *group
+	reads      *reads
+}
+
 type writesUses struct {
 	*holdings
+	decisions  *decisions
 	neighbours *neighbours
 	versions   *versions
 	journal    *journal
@@ -204,6 +215,7 @@ type checkpointUses struct {
 
 type upkeepUses struct {
 	*holdings
+	decisions  *decisions
 	neighbours *neighbours
 	versions   *versions
 	vacancy    *vacancy
@@ -326,15 +338,18 @@ func (s *Replica) joinParts() {
 	s.group.groupUses = groupUses{
 		holdings: h, neighbours: &s.neighbours, history: &s.history, journal: &s.journal, exposure: &s.exposure,
 		acks: &s.acks, intake: &s.intake, repair: &s.repair, streams: &s.streams, reads: &s.reads,
-		copying: &s.copying, audit: &s.audit, inquiry: &s.inquiry, joining: &s.joining,
+		copying: &s.copying, audit: &s.audit, inquiry: &s.inquiry, joining: &s.joining, decisions: &s.decisions,
 	}
 	s.reads.readsUses = readsUses{
 		holdings: h, leases: &s.leases, neighbours: &s.neighbours, versions: &s.versions, journal: &s.journal,
 		exposure: &s.exposure, acks: &s.acks, intake: &s.intake, repair: &s.repair, group: &s.group,
 	}
+	s.decisions.decisionsUses = decisionsUses{
+		holdings: h, neighbours: &s.neighbours, journal: &s.journal, exposure: &s.exposure, group: &s.group, reads: &s.reads,
+	}
 	s.writes.writesUses = writesUses{
 		holdings: h, neighbours: &s.neighbours, versions: &s.versions, journal: &s.journal, acks: &s.acks,
-		group: &s.group, reads: &s.reads,
+		group: &s.group, reads: &s.reads, decisions: &s.decisions,
 	}
 	s.salvaging.salvagingUses = salvagingUses{
 		holdings: h, journal: &s.journal, group: &s.group, writes: &s.writes,
@@ -358,7 +373,7 @@ func (s *Replica) joinParts() {
 	s.upkeep.upkeepUses = upkeepUses{
 		holdings: h, neighbours: &s.neighbours, versions: &s.versions, vacancy: &s.vacancy, journal: &s.journal,
 		exposure: &s.exposure, intake: &s.intake, copySource: &s.copySource, retention: &s.retention, reads: &s.reads,
-		salvaging: &s.salvaging, copying: &s.copying, retirement: &s.retirement, checkpoint: &s.checkpoint,
+		salvaging: &s.salvaging, copying: &s.copying, retirement: &s.retirement, checkpoint: &s.checkpoint, decisions: &s.decisions,
 	}
 	s.inbound.inboundUses = inboundUses{
 		holdings: h, neighbours: &s.neighbours, journal: &s.journal, intake: &s.intake, repair: &s.repair,

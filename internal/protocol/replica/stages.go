@@ -77,6 +77,7 @@ func (s *Replica) deactivate() {
 	s.exposure.stop()
 	s.reads.stop()
 	s.writes.stop()
+	s.decisions.decider.Stop()
 	s.phase, s.current = wire.Waiting, false
 	s.copying.stop()
 	s.group.stop()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/spill"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -130,6 +131,9 @@ func (s *vacancy) seeksOnDisk() bool {
 
 // meetKey takes one record of the pass. One that is stored may have been replaced.
 func (s *vacancy) meetKey(key []byte, r *mvcc.Record, stored bool) {
+	for _, result := range decider.Unpublished(key, r) {
+		s.meetKey(result.Key, &result.Record, false)
+	}
 	if !s.env.Scopes.Change.Covers(key) {
 		return
 	}

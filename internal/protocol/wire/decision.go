@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // Watch is what a read found of a key. A decision that has one runs only if the key is still so.
 type Watch struct {
@@ -8,4 +11,117 @@ type Watch struct {
 	Version, Retimed stamp.Version
 	// At is the time of the read.
 	At stamp.Time
+}
+
+// Decision has the rest of a DecideStep. Its Record has the call's ID for a version and its
+// command for a value, and Above is its token's time.
+type Decision struct {
+	// Reflects is how far the home's own writes must be reflected. The request's Cut also
+	// covers the session's latest writes of other keys, which need not be waited for.
+	Reflects stamp.Time
+	// Until is when the gateway gives up. No later batch runs this copy of the call.
+	Until stamp.Time
+	// MarksResolved says that the key has been given the values of all atomic writes in the call's past.
+	MarksResolved bool
+	Watch         *Watch
+}
+
+// What it reads is the caller's to keep.
+func (m *Decision) walk(c *codec) {
+	watches := m.Watch != nil
+	c.time(&m.Reflects)
+	c.time(&m.Until)
+	if c.flags(&m.MarksResolved, &watches); !watches {
+		m.Watch = nil
+		return
+	}
+	if c.reading {
+		m.Watch = new(Watch)
+	}
+	c.flags(&m.Watch.Found)
+	c.version(&m.Watch.Version)
+	c.version(&m.Watch.Retimed)
+	c.time(&m.Watch.At)
+}
+
+// Proposal is one batch of a shard's decisions in one region; see package decider. It is also the form
+// of their receipts and of a release. All three are stored values, so their encoding must stay readable.
+type Proposal struct {
+	Succession
+	// Open says that it has something to publish, and Releases that a release is part of that.
+	Open, Releases bool
+	// Since is a time up to which its decider had settled every region's writes.
+	Since    stamp.Time
+	Results  []KeyRecord
+	Receipts []Receipt
+}
+
+// Succession is what each batch takes over from the one before. None of it goes back.
+type Succession struct {
+	// Number is that of the last open batch. No call can need the receipts of one before Oldest.
+	Number, Oldest uint64
+	// Time is when its commands ran, and Past covers all that they have read.
+	Time stamp.Time
+	Past stamp.Vector
+	// Epoch is that of the table of homes, and Released that of the region's last release since LostAt.
+	Epoch, Released uint64
+	// LostAt is the shard's last loss of data that its deciders have known of.
+	LostAt stamp.Time
+}
+
+// Receipt is the reply to one call. An empty one says that the call's Watch failed.
+type Receipt struct {
+	// Name is the call's ID, mixed with its key.
+	Name  stamp.Version
+	Reply []byte
+}
+
+func (m *Proposal) walkHead(c *codec) {
+	c.flags(&m.Open, &m.Releases)
+	c.uint(&m.Number)
+	c.uint(&m.Oldest)
+	c.uint(&m.Epoch)
+	c.uint(&m.Released)
+	c.time(&m.LostAt)
+	c.time(&m.Since)
+	c.vector(&m.Past)
+	c.time(&m.Time)
+}
+
+func (m *Proposal) walk(c *codec) {
+	m.walkHead(c)
+	sized(c, &m.Receipts)
+	for i := range m.Receipts {
+		c.version(&m.Receipts[i].Name)
+		c.bytes(&m.Receipts[i].Reply, keyspace.MaxValueBytes)
+	}
+	sized(c, &m.Results)
+	for i := range m.Results {
+		c.record(&m.Results[i].Key, &m.Results[i].Record)
+	}
+}
+
+// Append appends the value that holds m.
+func (m *Proposal) Append(dst []byte) []byte {
+	c := codec{buf: dst}
+	m.walk(&c)
+	return c.buf
+}
+
+// DecodeProposal is the reverse of Append, and aliases value. An empty or damaged value gives a zero Proposal.
+func DecodeProposal(value []byte) (m Proposal) {
+	c := codec{buf: value, reading: true}
+	if m.walk(&c); !c.done() {
+		return Proposal{}
+	}
+	return m
+}
+
+// ProposalHead is DecodeProposal without the results and receipts.
+func ProposalHead(value []byte) (m Proposal) {
+	c := codec{buf: value, reading: true}
+	if m.walkHead(&c); c.bad {
+		return Proposal{}
+	}
+	return m
 }

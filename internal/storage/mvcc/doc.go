@@ -13,7 +13,7 @@
 //   - A read: store, lookup, changes. Spill and archived look on disk.
 //   - Unsettled entries: chain, chains, queue, newcomers, walk, stuck. Put and early settle them.
 //   - Reads from other processes: shared and ring write, and reader reads.
-//   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps. Changes of TTL: retime.
+//   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps. Changes of TTL: retime. Decisions: decided.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
 //   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.
 //   - Speed and limits: warm, tunables.

@@ -20,7 +20,7 @@ type Record struct {
 	History []byte // the caller's own, up to MaxHistoryBytes
 }
 
-// Type says what a record's value is. No command makes any but a String yet.
+// Type says what a record's value is.
 type Type uint8
 
 // All but a String are decided: only their key's home may derive another record from them.
@@ -29,6 +29,8 @@ const (
 	DecidedString
 	Hash
 	Set
+	SortedSet
+	List
 	// Types is how many there are.
 	Types
 )

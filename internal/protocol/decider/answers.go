@@ -1,0 +1,114 @@
+package decider
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// answers are calls that wait for one batch's receipts to be secure.
+type answers struct {
+	batch batchName
+	// position is that of the receipts in the own log, if the calls have their replies. Otherwise
+	// it is zero, and they are copies of calls that the batch ran.
+	position uint64
+	calls    []*call
+	// shown covers the entries that their replies tell of.
+	shown wire.Positions
+	// committed says that the replica has the receipts, which are not yet secure.
+	committed bool
+	// since is when they began to wait, and warnedAt when their gateways were last asked for more time.
+	since, warnedAt stamp.Time
+}
+
+// repeats reports whether a call is a copy of one that a published batch has run. If so, it will get the same reply.
+func (d *Decider) repeats(c *call) bool {
+	batch, found := d.index.find(c.name, d.span())
+	if !found || !c.writes || batch.number() > d.index.through[batch.region()] || c.name.Time < d.LostAt()+nodeview.MaxLead {
+		return false
+	}
+	for i := len(d.answers) - 1; i >= 0; i-- {
+		if a := &d.answers[i]; a.batch == batch && a.position == 0 {
+			a.calls = append(a.calls, c)
+			return true
+		}
+	}
+	d.answers = append(d.answers, answers{batch: batch, calls: []*call{c}, since: d.Env.Mono})
+	return true
+}
+
+// Answer replies to the calls whose receipts are secure.
+func (d *Decider) Answer() {
+	waiting := d.answers[:0]
+	for i := range d.answers {
+		if !d.answer(&d.answers[i]) {
+			waiting = append(waiting, d.answers[i])
+		}
+	}
+	clear(d.answers[len(waiting):])
+	d.answers = waiting
+}
+
+// answer reads the receipts as any reader would, so a call's token covers them, and with them the results.
+func (d *Decider) answer(a *answers) (done bool) {
+	if d.Replica.Collected() < a.position {
+		return false
+	}
+	found := d.Replica.Read(receiptsKey(a.batch))
+	if found == nil || !found.Found {
+		return false
+	}
+	if a.committed = true; !d.Replica.Secure(furthest(a.shown, found.Shown), a.since) {
+		return false
+	}
+	var replies map[stamp.Version][]byte
+	if a.position == 0 {
+		replies = map[stamp.Version][]byte{}
+		for _, receipt := range wire.DecodeProposal(found.Record.Value).Receipts {
+			replies[receipt.Name] = receipt.Reply
+		}
+	}
+	for _, c := range a.calls {
+		told, known := []byte(c.reply), true
+		if replies != nil {
+			told, known = replies[c.name]
+		}
+		if !known { // the index has confused two IDs
+			d.refuse(c, wire.TooOld)
+			continue
+		}
+		reply := d.newReply(c, wire.OK)
+		reply.Past, reply.Now = found.Past, found.Now
+		reply.Values = append(reply.Values, wire.Value{Found: len(told) > 0, Bytes: told})
+		d.end(c, reply)
+	}
+	return true
+}
+
+// tickAnswers keeps gateways from giving up on a slow disk, until answerWithin.
+func (d *Decider) tickAnswers() {
+	now := d.Env.Mono
+	for len(d.answers) > 0 && now-d.answers[0].since >= answerWithin {
+		for _, c := range d.answers[0].calls {
+			d.refuse(c, wire.Undecided)
+		}
+		d.answers = d.answers[1:]
+	}
+	for i := range d.answers {
+		a := &d.answers[i]
+		if now-a.since < d.Env.Tuning.WriteWait/2 || now-a.warnedAt < nodeview.MaxHold || !a.committed {
+			continue
+		}
+		a.warnedAt = now
+		for _, c := range a.calls {
+			d.Replica.Reply(c.from, d.newReply(c, wire.Held))
+		}
+	}
+}
+
+func furthest(a, b wire.Positions) wire.Positions {
+	for j := range a {
+		a[j] = max(a[j], b[j])
+	}
+	return a
+}

@@ -1,0 +1,141 @@
+package decider
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+)
+
+// batch is a proposal in the making.
+type batch struct {
+	wire.Proposal
+	calls []*call
+	// changed has the cells that get a result.
+	changed []*cell
+	// bytes and work are what it has used of batchBytes and batchWork.
+	bytes, work int
+	// full is as the replica's Full.
+	full bool
+}
+
+// evaluate returns the batch that follows the last, with all the calls that are ready.
+func (d *Decider) evaluate() *batch {
+	b := &batch{Proposal: wire.Proposal{Succession: d.turn.last.Succession}}
+	epoch := d.homes().Epoch
+	if epoch < b.Epoch { // this node has yet to hear which keys have moved
+		return b
+	}
+	b.Time, b.Epoch = max(b.Time, d.Replica.Clock()), epoch
+	b.Since, b.full = d.Replica.SettledThrough(), d.Replica.Full()
+	d.Env.Clamp(&b.Past)
+
+	if n := len(d.queue); n > 0 {
+		b.calls, b.Receipts = make([]*call, 0, n), make([]wire.Receipt, 0, n)
+	}
+	d.queue = slices.DeleteFunc(d.queue, func(c *call) bool {
+		return b.bytes < batchBytes && b.work < batchWork && d.consider(c, b)
+	})
+	slices.SortFunc(b.changed, func(x, y *cell) int { return bytes.Compare(x.key, y.key) })
+	for _, changed := range b.changed {
+		b.Results = append(b.Results, changed.result())
+	}
+	clear(d.cells)
+
+	if b.Releases = d.owesRelease(&b.Succession); b.Releases {
+		b.Released = epoch
+	}
+	if b.Open = len(b.calls) > 0 || b.Releases; b.Open {
+		b.Number++
+		b.Oldest = max(b.Oldest, cmp.Or(d.index.oldest[d.home], b.Number))
+		b.Past.Merge(&d.turn.estate.past)
+	}
+	return b
+}
+
+// consider runs a call, refuses it or finds its receipt. It reports false if the call must wait.
+func (d *Decider) consider(c *call, b *batch) (taken bool) {
+	key, scopes := c.key(), d.Env.Scopes
+	rule := scopes.HomeOf(key, d.Env.Map)
+	if rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) {
+		d.refuse(c, wire.Raise)
+		return true
+	}
+	title := d.titleTo(&rule, b)
+	switch {
+	case title.halted:
+		d.refuseHalted(c, title.awaits)
+		return true
+	case !title.clear:
+		return false
+	case c.writes && c.name.Time < max(b.Time-d.Env.Tuning.Grace, title.firstID):
+		d.refuse(c, wire.TooOld)
+		return true
+	}
+	if _, known := d.index.find(c.name, d.span()); known && c.writes {
+		return d.repeats(c)
+	}
+	if d.lapsed(c, b.Time) {
+		return true
+	}
+	reflected := c.past
+	reflected[d.home] = c.Reflects
+	if !d.Replica.Reflects(&reflected) {
+		return false
+	}
+	cell := d.cellOf(key, b, title.lostAt)
+	if cell == nil {
+		return false
+	}
+	if ahead := max(c.now, cell.now, c.name.Time-nodeview.MaxLead) - b.Time; ahead > 0 {
+		if ahead > d.Env.Tuning.WriteWait/4 {
+			d.hold(c)
+		}
+		return false
+	}
+	if cell.marked && !c.MarksResolved {
+		d.refuse(c, wire.Raise)
+		return true
+	}
+	d.run(c, cell, b)
+	return true
+}
+
+// run adds a call to the batch, unless there is no room for its result.
+func (d *Decider) run(c *call, cell *cell, b *batch) {
+	// framingBytes is about what a receipt or a result takes besides its strings.
+	const framingBytes = 32
+	next, changed := cell.state, false
+	if c.reply = c.reply[:0]; c.Watch == nil || cell.isAs(c.Watch) {
+		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
+		b.work += d.Commands.Work()
+	}
+	if b.full && c.writes && (!changed || !frees(&cell.state, &next)) { // even a receipt takes room
+		d.refuse(c, wire.Full)
+		return
+	}
+	if (changed || cell.unsure) && !cell.hasResult {
+		cell.hasResult, b.changed = true, append(b.changed, cell)
+		b.bytes += framingBytes + len(cell.key) + len(cell.state.Value)
+	}
+	if changed {
+		b.bytes += len(next.Value) - len(cell.state.Value)
+		cell.state, cell.changed = next, true
+	}
+	if c.writes {
+		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: c.reply})
+		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
+	}
+	b.bytes += framingBytes + len(c.reply)
+	b.Past.Merge(&c.past)
+	b.Past.Merge(&cell.past)
+	c.proposed, b.calls = true, append(b.calls, c)
+}
+
+// frees reports whether a change deletes or shortens a value, or only gives it another TTL.
+func frees(old, next *keycmd.State) bool {
+	return !next.Found || len(next.Value) < len(old.Value) || old.Found && next.Deadline != old.Deadline && bytes.Equal(next.Value, old.Value)
+}

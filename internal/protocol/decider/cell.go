@@ -1,0 +1,99 @@
+package decider
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// cell is one key's state within a batch.
+type cell struct {
+	key   []byte
+	state keycmd.State
+	// base is the record that the batch found, without its value. Past and now are what its reader takes on.
+	base    mvcc.Record
+	retimed stamp.Version
+	past    stamp.Vector
+	now     stamp.Time
+	// version is that of the result.
+	version stamp.Version
+	// marked says that an atomic write may beat the base. Unsure says that the key has no value here, but
+	// that a blind one could come back: by a change of its TTL, or from a replica that has not evicted it.
+	marked, unsure bool
+	// changed says that a command has changed the state, and hasResult that the batch writes the key.
+	changed, hasResult bool
+}
+
+// TypeOf returns the type that commands see in a record.
+func TypeOf(t table.Type) keycmd.Type {
+	return keycmd.Type(max(t, table.DecidedString) - table.DecidedString)
+}
+
+// cellOf returns a key's cell, or nil if it cannot be read yet. Its result will lie above any from before lostAt.
+func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
+	if c := d.cells[string(key)]; c != nil {
+		return c
+	}
+	found := d.Replica.Read(key)
+	if found == nil || !d.Replica.Arrived(&found.Past) {
+		return nil
+	}
+	base, live, marks := found.Record, found.Found, found.Marks
+	if own := d.turn.unstored(key); own != nil && mvcc.Beats(own, &base) {
+		base, live = *own, true
+	}
+	for len(marks) > 0 && !base.Version.Less(marks[0].Version) {
+		marks = marks[1:]
+	}
+	c := &cell{key: bytes.Clone(key), retimed: mvcc.RetimedBy(&base), past: found.Past, now: found.Now, marked: len(marks) > 0}
+	if live && mvcc.Live(&base, b.Time) {
+		c.state = keycmd.State{Found: true, Type: TypeOf(base.Type), Value: bytes.Clone(base.Value), Deadline: base.Expires}
+	} else if !mvcc.Decided(&base) {
+		c.unsure = !mvcc.Blank(base.Version) || d.Replica.Evicts()
+	}
+
+	// Other replicas may have tombstones that this one has purged, or fills from their purge lines.
+	lift := b.Since - d.Env.Tuning.Grace/2
+	if c.marked {
+		lift = min(lift, marks[0].Version.Time-1)
+	}
+	c.version = mvcc.VersionAfter(&base, max(lift, lostAt+1))
+	c.base = mvcc.Record{Version: base.Version, Expires: base.Expires}
+
+	b.work += len(base.Value)
+	d.turn.estate.shown = furthest(d.turn.estate.shown, found.Shown)
+	d.cells[string(key)] = c
+	return c
+}
+
+// unstored returns the last batch's result for a key, or nil. The store lacks that until a peer has it.
+func (t *turn) unstored(key []byte) *mvcc.Record {
+	results := t.last.Results
+	if i, found := slices.BinarySearchFunc(results, key, func(r wire.KeyRecord, key []byte) int { return bytes.Compare(r.Key, key) }); found {
+		return &results[i].Record
+	}
+	return nil
+}
+
+// isAs reports whether the key is as a read found it. Replicas forget tombstones at different
+// times, so an absence is also the same if it had begun by then.
+func (c *cell) isAs(w *wire.Watch) bool {
+	if c.changed || c.state.Found != w.Found {
+		return false
+	}
+	return c.base.Version == w.Version && c.retimed == w.Retimed || !w.Found && c.base.Expires < w.At
+}
+
+func (c *cell) result() wire.KeyRecord {
+	s := &c.state
+	record := mvcc.Record{Version: c.version, Type: table.DecidedString + table.Type(s.Type), Value: s.Value, Expires: s.Deadline}
+	if !s.Found {
+		record = mvcc.Record{Version: c.version, Type: table.DecidedString, Flags: mvcc.Dead}
+	}
+	return wire.KeyRecord{Key: c.key, Record: record}
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
+	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// decisions joins the replica to its decider, as a decider.Replica.
+type decisions struct {
+	decisionsUses
+	decider *decider.Decider
+	// request, reading and found are used again for each Read.
+	request wire.Request
+	reading Reading
+	found   decider.Reading
+}
+
+func (s *decisions) init() {
+	s.decider = decider.New(decider.Config{Replica: s, Env: &s.env.View, Regions: s.regions, Commands: &s.env.Commands})
+}
+
+// take accepts a call that has been screened as any write is.
+func (s *decisions) take(from topology.NodeID, req *wire.Request) {
+	switch {
+	case !s.neighbours.Serving(), s.gate.MayPredateLoss(req, 0): // a result's version may be of any age
+		s.refuse(from, req.ID, wire.Elsewhere)
+	case s.store.Crowded(req.Keys[0]):
+		s.refuse(from, req.ID, wire.Crowded)
+	default:
+		s.env.NoteDependent(req)
+		s.env.InFlight += int64(len(req.Write.Record.Value))
+		s.decider.Take(from, req)
+		s.wake()
+	}
+}
+
+// progressed acts on a peer's report, or the end of a sync.
+func (s *decisions) progressed() {
+	if s.decider.Busy() {
+		s.decider.Answer()
+		s.wake()
+	}
+}
+
+// step decides once for all the input at hand.
+func (s *decisions) step() {
+	if s.decider.Busy() && s.current {
+		s.decider.Step()
+	}
+}
+
+// holdPurge keeps a stable time from passing any open proposal, whose results must meet the tombstones that beat them.
+func (s *decisions) holdPurge(stable stamp.Time) stamp.Time {
+	settled := mvcc.View{At: s.store.Horizon}
+	for r := range s.env.Map.LiveIn(s.regions) {
+		key := decider.ProposalKeys[r]
+		if record, _ := s.store.FindInMemory(keyspace.Hash(key), key, &settled); len(record.Value) > 0 {
+			if last := wire.ProposalHead(record.Value); last.Open {
+				stable = min(stable, last.Since)
+			}
+		}
+	}
+	return stable
+}
+
+func (s *decisions) Highest(key []byte) mvcc.Record {
+	record, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	return record
+}
+
+func (s *decisions) Read(key []byte) *decider.Reading {
+	hash, rd, st := keyspace.Hash(key), &s.reading.Reading, &s.reading.standing
+	s.request.Verb = wire.Fresh
+	s.reads.standingFor(&s.request, st)
+	if rd.Open(st, s.store, (*owner)(s.reads), &s.request) != readrule.Open {
+		return nil
+	}
+	if !keyspace.Reserved(key) {
+		s.store.RecallAbsent(hash, key)
+	}
+	k := rd.Show(hash, key)
+	if !rd.Close() {
+		s.reads.covers(s.needs(&rd.Need))
+		return nil
+	}
+	s.found = decider.Reading{Record: k.Record, Found: k.Value.Found, Marks: rd.Reply.Marks, Past: rd.Reply.Past, Now: rd.Reply.Now, Shown: rd.Shown}
+	s.found.Record.Value, s.found.Record.Packed = s.env.Expanded(k.Record), false
+	return &s.found
+}
+
+func (s *decisions) Arrived(past *stamp.Vector) bool {
+	_, awaits := s.env.Awaits(past, s.Horizon)
+	return !awaits
+}
+
+func (s *decisions) Reflects(past *stamp.Vector) bool {
+	need := s.needs(past)
+	return s.reads.covers(need) && s.Arrived(&need)
+}
+
+func (s *decisions) HoldsAll(r stamp.Region) bool { return s.holdsAll(r) }
+
+func (s *decisions) Log(key []byte, record mvcc.Record, deps stamp.Vector) uint64 {
+	e := &mvcc.Entry{Deps: deps, Record: record, Homebound: true}
+	e.Own(key, record.Value)
+	s.group.coordinate(e)
+	return e.Seq
+}
+
+func (s *decisions) CloseLogged() { s.group.raiseClosed(min(s.journal.lastFrom, s.env.Present())) }
+
+func (s *decisions) Collected() uint64 { return s.group.collected }
+
+func (s *decisions) Secure(shown wire.Positions, since stamp.Time) bool {
+	if s.exposure.secure(shown) {
+		return true
+	}
+	if s.env.Syncs.Always || !s.neighbours.hearsBothPeers() || s.env.Mono-since >= s.syncAfter() {
+		s.exposure.syncLogs()
+	}
+	return false
+}
+
+func (s *decisions) Clock() stamp.Time { return max(s.env.Now, s.closed) }
+
+func (s *decisions) SettledThrough() stamp.Time {
+	through := stamp.Never
+	for r := range s.env.Map.LiveIn(topology.Everywhere) {
+		through = min(through, s.store.Horizon[r], s.watermark[r])
+	}
+	return max(min(through, s.store.Horizon[s.home]), s.stable)
+}
+
+// LostAt counts another region's loss if that hides values here, or is about to.
+func (s *decisions) LostAt() stamp.Time {
+	at := max(s.gate.Loss(s.home).At, s.bar)
+	for r := range topology.RegionsIn(s.gate.Lossy()) {
+		at = max(at, s.gate.Loss(r).Hides)
+	}
+	return at
+}
+
+func (s *decisions) Full() bool {
+	full, _ := s.neighbours.shardMemory()
+	return full
+}
+
+func (s *decisions) Evicts() bool { return s.neighbours.hasHoles() }
+
+func (s *decisions) Patience() stamp.Time {
+	return s.syncAfter() + stamp.Time(s.env.Rand.Int64N(int64(s.patience())))
+}
+
+func (s *decisions) Reply(to topology.NodeID, m *wire.Reply) { s.env.Out.Reply(to, m) }
+
+// HaltedAt returns the time of the loss after which the shard decides nothing until an operator says so, or zero.
+// InUse says that it is known to have had calls to decide.
+func (s *Replica) HaltedAt() (at stamp.Time, inUse bool) {
+	if d := s.decisions.decider; d.Halted() {
+		return d.LostAt(), d.InUse()
+	}
+	return 0, false
+}
+
+// ReceiptBytes returns the memory of the index of decisions' receipts.
+func (s *Replica) ReceiptBytes() int64 { return s.decisions.decider.Bytes() }
