@@ -41,5 +41,8 @@ func (r Result) Replay() string {
 	if r.Scopes {
 		command += " -scopes"
 	}
+	if r.Decisions {
+		command += " -decisions"
+	}
 	return command
 }

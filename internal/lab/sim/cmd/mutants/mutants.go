@@ -1,0 +1,65 @@
+package main
+
+const (
+	answers  = "protocol/decider/answers.go"
+	batch    = "protocol/decider/batch.go"
+	cell     = "protocol/decider/cell.go"
+	decider  = "protocol/decider/decider.go"
+	homes    = "protocol/decider/homes.go"
+	turn     = "protocol/decider/turn.go"
+	replica  = "protocol/replica/decisions.go"
+	decided  = "storage/mvcc/decided.go"
+	logsAll  = "d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)"
+	collects = "return s.group.collected"
+)
+
+// mutants are in the order of the invariants in package decider.
+var mutants = []mutant{
+	{"noCheck", decider, "(t.ballot.Less(claim) ||", "(t.stage != proposing && t.ballot.Less(claim) ||"},
+	{"commitForCollect", replica, collects, "return s.own().firm"},
+	{"claimUncollected", decider, "Collected() < t.position", "Collected() < t.position && t.stage != claiming"},
+	{"publishEarly", turn, "t.proposals++", "t.proposals++; for i := range b.Results {" + logsAll + "}"},
+
+	{"noAdopt", turn, "t.last, t.estate.shown = last, shown", "last.Open, last.Results = false, nil; t.last, t.estate.shown = last, shown"},
+	{"adoptWithoutProposing", turn, "d.propose(&batch{Proposal: last})\n\t\tt.adopted = true", "t.adopted = true; d.publish(); d.propose(d.evaluate())"},
+	{"keepTurn", decider, "func (d *Decider) Stop() {", "func (d *Decider) Stop() { if d.turn.stage != idle { return }"},
+
+	{"closeFirst", decider, "d.publish()", "t.proposals++; " +
+		"closed := d.Replica.Highest(d.claimKey); closed.Version, closed.History = t.ballot.Plus(t.proposals), nil; " +
+		"d.log(d.proposalKey, closed, &wire.Proposal{Succession: t.last.Succession}, stamp.Vector{}); d.publish()"},
+	{"receiptsFirst", turn, logsAll, "defer " + logsAll},
+	{"noOverlay", cell, "own != nil &&", "false &&"},
+
+	{"answerAlone", batch, "if c.writes {\n\t\tb.Receipts", "if changed {\n\t\tb.Receipts"},
+	{"shortReceipts", decider, "d.Env.Now-d.Env.Tuning.Grace,", "d.Env.Now-d.Env.Tuning.Grace/8,"},
+	{"noAgeLimit", batch, "max(b.Time-d.Env.Tuning.Grace, title.firstID)", "title.firstID"},
+	{"answerInsecure", replica, "if s.exposure.secure(shown) {", "if true {"},
+
+	{"ignoreToken", batch, "!d.Replica.Reflects(&reflected)", "false"},
+	{"noDeps", turn, logsAll, "d.Replica.Log(b.Results[i].Key, b.Results[i].Record, stamp.Vector{})"},
+	{"tokenWithoutResult", answers, "= found.Past, found.Now", "= c.past, found.Now"},
+
+	{"timeGoesBack", batch, "max(b.Time, d.Replica.Clock())", "d.Env.Now"},
+	{"pastGoesBack", turn, "!d.Replica.Reflects(&past) ||", ""},
+	{"noClockWait", batch, "; ahead > 0 {", "; false {"},
+
+	{"freshVersion", cell, "lift := b.Since - d.Env.Tuning.Grace/2", "lift := b.Time"},
+	{"noJump", decided, "v := base.Version.Plus(firstDecidedStep)", "v := base.Version.Plus(1)"},
+	{"noLift", cell, "lift := b.Since - d.Env.Tuning.Grace/2", "lift := stamp.Time(0)"},
+	{"liftOverMarks", cell, "if c.marked {", "if false {"},
+
+	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String &&", "case found.Type == table.Types &&"},
+	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
+	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
+	{"noTombstone", batch, "(changed || cell.unsure)", "changed"},
+	{"noPurgeHold", replica, "stable = min(stable, last.Since)", ""},
+
+	{"ignoreMarks", batch, "cell.marked && !c.MarksResolved", "false"},
+	{"runLate", "protocol/decider/call.go", "now > c.Until", "now > c.Until+stamp.Second"},
+	{"noRelease", homes, "if since == 0 || r == d.home {", "if true {"},
+	{"noOldReceipts", homes, " || !d.catchUp(r, &last.Succession, holdsAll)", ""},
+	{"oldEpoch", batch, "epoch < b.Epoch", "false"},
+	{"noHalt", replica, "\treturn at\n", "\treturn 0\n"},
+	{"oldIDAfterLoss", batch, ", title.firstID)", ")"},
+	{"earlyHeir", homes, "past.Raise(r, d.Env.Final[r])", "past = stamp.Vector{}"},
+}

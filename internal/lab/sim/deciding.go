@@ -1,0 +1,322 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+// In a run with Options.Decisions, most calls are those of callers, who have keys of their own. Ledgers
+// get many appends and reads, which are judged as they are answered. Mixed keys get few calls, of every
+// kind that meets a decision, and are judged at the end; see decidingmixed.go.
+
+// deciding is that part of a run.
+type deciding struct {
+	callers    []*caller
+	ledgerKeys [][]byte
+	ledgers    oracle.Ledgers
+	mixed      []*mixedKey
+	// answered has appends with IDs that were answered, to be sent once more at the end.
+	answered []*errand
+	// eager says that the operator resumes decisions as soon as they halt, and does not wait for the end.
+	eager bool
+}
+
+// caller makes one call after another.
+type caller struct {
+	w  *world
+	at *machine
+	callerSession
+}
+
+// callerSession is a token, and the truth about what it stands for.
+type callerSession struct {
+	token   token.Token
+	lengths oracle.Lengths
+	// calls has, for each mixed key, a bit for each call in its past.
+	calls [maxMixedKeys]uint64
+}
+
+func (s *callerSession) merge(o *callerSession) {
+	s.token.Merge(&o.token)
+	s.lengths.Merge(o.lengths)
+	for k := range s.calls {
+		s.calls[k] |= o.calls[k]
+	}
+}
+
+// errand is a call that may be sent several times.
+type errand struct {
+	what string
+	op   gateway.Op
+	// judge takes each copy that succeeds, and refused each other that is answered.
+	judge   func(op *gateway.Op)
+	refused func(op *gateway.Op)
+}
+
+func (w *world) planDecisions() {
+	if w.percent(80) { // the ordinary clients only trickle
+		w.think, w.scouts = w.length, 0
+	}
+	name := func(kind string, i int) []byte { return fmt.Appendf(nil, "%s%d:%d", kind, i, w.IntN(1000)) }
+	for i := range 1 + w.IntN(oracle.MaxLedgers) {
+		w.ledgerKeys = append(w.ledgerKeys, name("ledger", i))
+	}
+	for i := range w.IntN(maxMixedKeys + 1) {
+		w.mixed = append(w.mixed, w.newMixedKey(i, name("mixed", i)))
+	}
+	w.eager = w.percent(30)
+}
+
+func (w *world) decidedKeys() [][]byte {
+	keys := slices.Clone(w.ledgerKeys)
+	for _, k := range w.mixed {
+		keys = append(keys, k.name)
+	}
+	return keys
+}
+
+func (w *world) startCallers() {
+	for range 2 + w.IntN(6) {
+		c := &caller{w: w, at: pick(w.dice, w.machines...)}
+		w.callers = append(w.callers, c)
+		c.rest()
+	}
+	if len(w.regions) > 1 && !w.gentle() {
+		for range pick(w.dice, 0, 1, 2, 6) {
+			w.after(w.between(0, w.length), w.moveSomeHome)
+		}
+	}
+	if w.eager {
+		w.resumeEagerly()
+	}
+	if !w.gentle() && w.percent(50) {
+		w.stirDuels(w.length / pick[stamp.Time](w.dice, 3, 10, 30))
+	}
+}
+
+// stirDuels keeps cutting single links for a little longer than gateways wait for a decider, so that they disagree about it.
+func (w *world) stirDuels(gap stamp.Time) {
+	w.after(w.between(0, 2*gap), func() {
+		if w.healed || w.diesAlone() {
+			return
+		}
+		region := w.regions[min(int(w.homeOf(pick(w.dice, w.decidedKeys()...))), len(w.regions)-1)]
+		p, d := pick(w.dice, pipesBetween(region, region)...), w.between(15*ms, 120*ms)
+		w.strike("one-way cut", p.from, p.to, d.Duration())
+		w.cutPipes(d, p)
+		w.stirDuels(gap)
+	})
+}
+
+// mayLoseUnnoticed reports whether answered decisions may be undone in this run, with later ones made
+// before an operator has waited for their holds to end.
+func (w *world) mayLoseUnnoticed() bool {
+	return w.rollsBack || (w.doomed != 0 || w.lostRegion != 0) && (w.eager || w.reckless)
+}
+
+func (c *caller) rest() {
+	w := c.w
+	w.after(pick(w.dice, w.between(0, 100), w.between(0, w.length/20)), c.act)
+}
+
+func (c *caller) act() {
+	w := c.w
+	if w.healed {
+		return
+	}
+	if w.percent(w.hops) && !w.gentle() {
+		c.at = pick(w.dice, w.machines...)
+	} else if w.percent(60) {
+		c.at = pick(w.dice, w.regions[c.at.region]...)
+	}
+	if other := pick(w.dice, w.callers...); w.percent(6) {
+		c.callerSession = callerSession{}
+	} else if w.percent(w.merges) && !w.rollsBack && (!w.gentle() || other.at.region == c.at.region) {
+		c.merge(&other.callerSession)
+	}
+	switch ledger := w.IntN(len(w.ledgerKeys)); {
+	case len(w.mixed) > 0 && w.percent(40) && c.useMixed(pick(w.dice, w.mixed...)):
+	case w.percent(60) && w.ledgers.Told(ledger) < maxLedgerBytes:
+		c.appendTo(ledger)
+	default:
+		c.readLedger(ledger, w.percent(30))
+	}
+}
+
+const maxLedgerBytes = 1200
+
+// decision returns an Op that is plain, or else has an ID.
+func (c *caller) decision(key []byte, command []byte) gateway.Op {
+	op := gateway.Op{Kind: gateway.Decide, Keys: [][]byte{key}, Value: command}
+	c.identify(&op)
+	return op
+}
+
+func (c *caller) identify(op *gateway.Op) {
+	w := c.w
+	if op.Plain = w.percent(w.plain); op.Plain {
+		return
+	}
+	op.ID = stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()}
+	if w.percent(w.oddIDs) {
+		op.ID.Time += pick(w.dice, -w.spread(ms, 300*ms), w.spread(ms, 300*ms))
+	}
+	w.highest = max(w.highest, op.ID.Time)
+}
+
+func (c *caller) appendTo(ledger int) {
+	w := c.w
+	number, tag := w.ledgers.Issue(ledger, c.lengths)
+	least, past := w.ledgers.Told(ledger), c.lengths
+	e := &errand{what: "append " + tag, op: c.decision(w.ledgerKeys[ledger], keycmd.Command("APPEND", tag))}
+	e.judge = func(op *gateway.Op) {
+		w.count("decisions checked")
+		w.judgeLedger(e, w.ledgers.Appended(number, int(keycmd.Reply(op.Results[0].Value).Value().Int), least, &past))
+		if !op.Plain && !w.healed {
+			w.answered = append(w.answered, e)
+		}
+	}
+	c.run(e, func(*gateway.Op) {
+		c.lengths.Merge(past)
+		c.rest()
+	})
+}
+
+func (c *caller) readLedger(ledger int, decided bool) {
+	w := c.w
+	least, sent, past := 0, c.lengths, c.lengths
+	e := &errand{what: "read", op: gateway.Op{Keys: [][]byte{w.ledgerKeys[ledger]}, Plain: w.percent(w.plain)}}
+	if decided {
+		e.what, e.op = "decided read", c.decision(w.ledgerKeys[ledger], keycmd.Command("GET"))
+	}
+	if decided || e.op.Plain && len(w.nodes) == 1 {
+		least = w.ledgers.Told(ledger)
+	}
+	e.judge = func(op *gateway.Op) {
+		w.count("reads of decided keys checked")
+		value := op.Results[0].Value
+		if decided {
+			value = keycmd.Reply(value).Value().Text
+		}
+		if _, err := w.ledgers.Parse(ledger, value); err != nil {
+			w.failf("%v: %s", err, e.what)
+		}
+		// A loss hides values from readers, who need no operator.
+		if decided || w.doomed == 0 && w.lostRegion == 0 {
+			past = sent
+			w.judgeLedger(e, w.ledgers.Read(ledger, value, least, decided, &past))
+		}
+	}
+	c.run(e, func(*gateway.Op) {
+		c.lengths.Merge(past)
+		c.rest()
+	})
+}
+
+func (w *world) judgeLedger(e *errand, err error) {
+	if err != nil && !w.mayLoseUnnoticed() {
+		w.failf("%v: %s of %s", err, e.what, e.op.Keys[0])
+	}
+}
+
+// run sends an errand with the caller's token, and again if it has an ID and gets no answer. It
+// goes on with the first copy that succeeds, or else rests.
+func (c *caller) run(e *errand, then func(*gateway.Op)) {
+	w := c.w
+	e.op.Token = c.token
+	tries, over := 0, false
+	var try func()
+	try = func() {
+		if tries++; tries > 4 || tries > 1 && e.op.ID.Time == 0 || w.healed {
+			over = true
+			c.rest()
+			return
+		}
+		this := tries
+		again := func() {
+			if !over && tries == this {
+				c.at = pick(w.dice, w.regions[min(c.at.region, len(w.regions)-1)]...)
+				try()
+			}
+		}
+		w.sendErrand(e, c.at, w.between(0, 100), func(op *gateway.Op) {
+			switch {
+			case over:
+			case op.Err == nil:
+				over, c.token = true, op.Token
+				then(op)
+			case errors.Is(op.Err, gateway.ErrLost):
+				over, c.callerSession = true, callerSession{}
+				c.rest()
+			default:
+				w.after(w.spread(ms, 20*ms), again)
+			}
+		})
+		w.after(w.spread(5*ms, 300*ms), again)
+	}
+	try()
+	if e.op.ID.Time != 0 && w.percent(15) && !w.gentle() {
+		w.count("late copies")
+		w.sendErrand(e, pick(w.dice, w.machines...), w.spread(100, w.length), func(*gateway.Op) {})
+	}
+}
+
+// sendErrand has one copy reach a node after a delay, unless the run has healed by then.
+func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*gateway.Op)) {
+	final := w.healed
+	w.ops++
+	number, op := w.ops, e.op
+	op.Keys, op.Value, op.Changes = slices.Clone(op.Keys), slices.Clone(op.Value), slices.Clone(op.Changes)
+	var began stamp.Time
+	op.Done = func(*gateway.Op) {
+		w.after(0, func() { // its journal has been written by then
+			clear(op.Value)
+			if w.wroteAt = w.now; op.Err != nil {
+				w.logf("op%d refused: %v", number, op.Err)
+				w.judgeRefusedErrand(e, &op, m, began)
+			} else {
+				w.logf("op%d got %q, token %s", number, op.Results[0].Value, w.describeToken(&op.Token))
+				e.judge(&op)
+				if w.percent(1) {
+					w.hit(m)
+				}
+			}
+			then(&op)
+		})
+	}
+	w.after(delay, func() {
+		m.whenRunning(func() {
+			if began = w.now; final || !w.healed {
+				w.logf("op%d at %v: %s of %s, plain %t, id %d, token %s", number, m, e.what, op.Keys, op.Plain, max(op.ID.Time-epoch, 0), w.describeToken(&op.Token))
+				m.submit(&op)
+			}
+		})
+	})
+}
+
+func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began stamp.Time) {
+	lossy := w.doomed != 0 || w.lostRegion != 0
+	switch err := op.Err; {
+	case w.scenario == Outage && len(w.nodes) == 1 && w.undisturbed(&call{m: m, start: began}):
+		w.failf("refused: %s of %s at %v: %v", e.what, op.Keys, m, err)
+	case strings.Contains(err.Error(), "home resume"):
+		if w.count("decisions refused until the operator's word"); !lossy {
+			w.failf("needless halt: %s at %v: %v", e.what, m, err)
+		}
+	case errors.Is(err, gateway.ErrTryAgain), errors.Is(err, gateway.ErrBadID), errors.Is(err, gateway.ErrLost) && lossy:
+	case w.squeezed && (errors.Is(err, gateway.ErrOOM) || errors.Is(err, gateway.ErrBusy)):
+	default:
+		w.failf("wrong error: %s at %v: %v", e.what, m, err)
+	}
+	if e.refused != nil {
+		e.refused(op)
+	}
+}

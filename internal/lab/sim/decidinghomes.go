@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// The operator of a run with decisions, and the checks at its end.
+
+func (w *world) homeOf(key []byte) stamp.Region {
+	return w.scopes().HomeOf(key, w.control.current).Region
+}
+
+// changeHomes reports whether the change was allowed.
+func (w *world) changeHomes(change topology.HomeChange) bool {
+	next, err := w.scopes().ProposeHomes(change, w.control.current)
+	if err != nil || next == nil {
+		return false
+	}
+	if next.MovingHomes() {
+		next = next.CommitHomes()
+	}
+	w.publishScopes(next)
+	return true
+}
+
+func (w *world) moveSomeHome() {
+	if w.healed {
+		return
+	}
+	if m := pick(w.dice, w.machines...); w.percent(50) {
+		m.mapsFrom = w.now + w.faultSpan()
+	}
+	prefix := pick(w.dice, "ledger", "mixed", string(pick(w.dice, w.decidedKeys()...)))
+	if w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: prefix, Region: stamp.Region(w.IntN(len(w.regions)))}) {
+		w.count("homes moved")
+	}
+}
+
+func (w *world) resumeEagerly() {
+	w.after(w.between(10*ms, 100*ms), func() {
+		if !w.healed {
+			w.resumeDecisions()
+			w.resumeEagerly()
+		}
+	})
+}
+
+// resumeDecisions is `waypoint home resume`.
+func (w *world) resumeDecisions() {
+	var upTo stamp.Vector
+	for _, m := range w.machines {
+		if m.running() {
+			upTo.Raise(stamp.Region(m.region), m.node.Status().Scopes.HaltedAt)
+		}
+	}
+	for r, region := range w.control.current.Regions {
+		if region.Gone() && w.scopes().Current().Homes.Resumed[r] == 0 {
+			upTo[r] = w.highest
+		}
+	}
+	if upTo != (stamp.Vector{}) && w.changeHomes(topology.HomeChange{Do: topology.ResumeHomes, Resumed: upTo}) {
+		w.count("decisions resumed")
+	}
+}
+
+// finalErrand makes a call of a new session on the healed cluster, and returns its last answer.
+func (w *world) finalErrand(m *machine, e *errand, within stamp.Time) (last *gateway.Op) {
+	if e.judge == nil {
+		e.judge = func(*gateway.Op) {}
+	}
+	for deadline := w.now + within; last == nil || errors.Is(last.Err, gateway.ErrTryAgain) && w.now < deadline; {
+		last = nil
+		w.sendErrand(e, m, 0, func(op *gateway.Op) { last = op })
+		if !w.runUntil(w.now+recoverWithin, func() bool { return last != nil }) {
+			w.failf("never answered: %s at %v", e.what, m)
+		}
+	}
+	return last
+}
+
+func (w *world) finalDecision(key []byte, words ...string) keycmd.Reply {
+	e := &errand{what: "last decision", op: gateway.Op{Kind: gateway.Decide, Plain: true, Keys: [][]byte{key}, Value: keycmd.Command(words...)}}
+	op := w.finalErrand(pick(w.dice, w.machines...), e, 2*convergeWithin)
+	if op.Err != nil {
+		w.failf("stuck: no decision of %s: %v", key, op.Err)
+	}
+	return op.Results[0].Value
+}
+
+// judgeDecisions checks that every key is decided again, that its history has an explanation,
+// and that every node comes to show its last value.
+func (w *world) judgeDecisions() {
+	lossy := w.doomed != 0 || w.lostRegion != 0
+	if lossy {
+		w.runFor(convergeWithin)
+		w.resumeDecisions()
+		w.runFor(max(min(w.highest-w.now-w.offset, second), 0) + nodeview.MaxLead)
+	}
+	w.awaitSpread(w.now + convergeWithin)
+	for range min(len(w.answered), 3) {
+		w.finalErrand(pick(w.dice, w.machines...), pick(w.dice, w.answered...), 0)
+	}
+	for ledger, key := range w.ledgerKeys {
+		value, least := w.finalDecision(key, "GET").Value().Text, w.ledgers.Told(ledger)
+		_, err := w.ledgers.Parse(ledger, value)
+		if err == nil && !lossy {
+			err = w.ledgers.Read(ledger, value, least, true, new(oracle.Lengths))
+		}
+		if err != nil {
+			w.failf("%v: at the end", err)
+		}
+		w.awaitValue(key, value)
+	}
+	for _, k := range w.mixed {
+		if !lossy {
+			last := k.begin(&caller{w: w, at: w.machines[0]}, oracle.Decided, true, "GET")
+			last.After = 1<<(len(k.Calls)-1) - 1
+			w.noteReply(nil, last, w.finalDecision(k.name, "GET"))
+		}
+		if !w.mayLoseUnnoticed() {
+			w.judgeMixed(k)
+		}
+		if w.finalDecision(k.name, "PTTL").Value().Int < 0 && !w.evict {
+			w.awaitValue(k.name, w.finalDecision(k.name, "GET").Value().Text)
+		}
+	}
+}
+
+func (w *world) awaitValue(key, value []byte) {
+	deadline := w.now + convergeWithin
+	for _, m := range w.machines {
+		for {
+			op := w.finalErrand(m, &errand{what: "last read", op: gateway.Op{Keys: [][]byte{key}}}, convergeWithin)
+			if op.Err == nil && bytes.Equal(op.Results[0].Value, value) {
+				break
+			}
+			if w.now > deadline {
+				w.failf("diverged: %s is %q at its home, but %v gives %+v, %v", key, value, m, op.Results, op.Err)
+			}
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package oracle
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// MaxCalls is the most calls on one key that Linearize takes.
+const MaxCalls = 64
+
+// ErrTooHard says that a search was given up.
+var ErrTooHard = errors.New("too many orders to try")
+
+// Way is how a call changes its key.
+type Way uint8
+
+// The Ways.
+const (
+	// Decided runs its command at the key's home.
+	Decided Way = iota
+	// Blind sets or deletes, whatever the key holds.
+	Blind
+	// Filled gives a key that has no value one that may vanish.
+	Filled
+	// Retimed changes the TTL of a value, even one that has just expired.
+	Retimed
+)
+
+// Call is one call on a key, however often it was sent.
+type Call struct {
+	Way     Way
+	Command []byte
+	// Watched, unless nil, is what the key must hold for the command to run. For Retimed it is the value.
+	Watched *keycmd.State
+	// Certain says that it has taken effect, and a decision has been told Reply, which is empty if it
+	// did not run. Any other call takes effect once or never.
+	Certain bool
+	Reply   []byte
+	// After has a bit for each call that must come first, and Since and Until bound the cluster's time.
+	After        uint64
+	Since, Until stamp.Time
+}
+
+// KeyHistory is all that was done to a key, and what it held in the end.
+type KeyHistory struct {
+	Calls []*Call
+	// Evicting says that any value but a decided one may vanish.
+	Evicting bool
+}
+
+// content is a key's state, in a form that can be compared.
+type content struct {
+	found, mayVanish bool
+	kind             keycmd.Type
+	value            string
+	deadline         stamp.Time
+}
+
+func (c content) state() keycmd.State {
+	return keycmd.State{Found: c.found, Type: c.kind, Value: []byte(c.value), Deadline: c.deadline}
+}
+
+func (c content) is(s *keycmd.State) bool { return c.found == s.Found && c.value == string(s.Value) }
+
+// Linearize looks for one order of the calls that explains every reply. It knows nothing of versions or batches.
+func (h *KeyHistory) Linearize() error {
+	const mostPoints = 100_000
+	type point struct {
+		taken uint64
+		content
+	}
+	var certain uint64
+	for i, c := range h.Calls {
+		if c.Certain {
+			certain |= 1 << i
+		}
+	}
+	tried := map[point]bool{}
+	var search func(point) bool
+	search = func(p point) bool {
+		if p.taken&certain == certain {
+			return true
+		}
+		if tried[p] || len(tried) >= mostPoints {
+			return false
+		}
+		tried[p] = true
+		for _, wanted := range [...]bool{true, false} { // most calls that got no answer did nothing
+			for i, c := range h.Calls {
+				if c.Certain != wanted || p.taken&(1<<i) != 0 || c.After&certain&^p.taken != 0 {
+					continue
+				}
+				for _, next := range h.outcomes(c, p.content) {
+					if search(point{p.taken | 1<<i, next}) {
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}
+	switch {
+	case search(point{}):
+		return nil
+	case len(tried) >= mostPoints:
+		return ErrTooHard
+	}
+	return errors.New("not linearizable: no order of the calls explains their replies")
+}
+
+// outcomes returns what a call may leave, given what it was told.
+func (h *KeyHistory) outcomes(c *Call, old content) (left []content) {
+	var runner keycmd.Runner
+	try := func(found content) {
+		if c.Watched != nil && c.Certain && len(c.Reply) == 0 { // a watch may always fail
+			left = append(left, found)
+			return
+		}
+		// Deadlines are absolute, and the caller has chosen whether this one has passed.
+		reply, s, changed := runner.Run(nil, keycmd.Call{Command: c.Command, Now: 1}, found.state())
+		next := found
+		if changed {
+			next = content{found: s.Found, kind: s.Type, value: string(s.Value), deadline: s.Deadline}
+			next.mayVanish = s.Found && (c.Way == Filled || c.Way == Blind && h.Evicting || c.Way == Retimed && found.mayVanish)
+		}
+		if (c.Watched == nil || found.is(c.Watched)) && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && changed) {
+			left = append(left, next)
+		}
+	}
+	if old.deadline == 0 || old.deadline > c.Since || c.Way == Retimed {
+		try(old)
+	}
+	if old.mayVanish || old.deadline != 0 && old.deadline <= c.Until {
+		try(content{})
+	}
+	return left
+}
