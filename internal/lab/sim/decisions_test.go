@@ -316,3 +316,19 @@ func TestDecisionsAreNotEvicted(t *testing.T) {
 		w.expectReply(w.machines[0], w.seatDecision("INCR"), "2")
 	})
 }
+
+func TestDecisionsOfATTLLeaveARowARow(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m, readThrough := w.machines[0], gateway.Op{Keys: [][]byte{seat}, ReadsThrough: true, Load: new(wire.LoadOptions)}
+		w.insist(m, gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("row"), Ticket: w.insist(m, readThrough).Results[0].Ticket})
+		w.expectSeat("row")
+		w.expectReply(m, w.seatDecision("EXPIRE", "100"), "1")
+		if w.expectSeat("row"); w.insist(m, readThrough).Results[0].Found {
+			w.failf("the row passes for a written value")
+		}
+		w.expectReply(m, w.seatDecision("SET", "row", "XX"), "OK")
+		if w.expectSeat("row"); !w.insist(m, readThrough).Results[0].Found {
+			w.failf("a written value passes for a row")
+		}
+	})
+}

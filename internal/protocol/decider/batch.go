@@ -123,7 +123,7 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 	}
 	if changed {
 		b.bytes += len(next.Value) - len(cell.state.Value)
-		cell.state, cell.changed = next, true
+		cell.become(next)
 	}
 	if c.writes {
 		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: c.reply})

@@ -25,6 +25,8 @@ type cell struct {
 	// marked says that an atomic write may beat the base. Unsure says that the key has no value here, but
 	// that a blind one could come back: by a change of its TTL, or from a replica that has not evicted it.
 	marked, unsure bool
+	// row says that the value is still a copy of a database row, which must not come to pass for a written one.
+	row bool
 	// changed says that a command has changed the state, and hasResult that the batch writes the key.
 	changed, hasResult bool
 }
@@ -53,6 +55,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	c := &cell{key: bytes.Clone(key), retimed: mvcc.RetimedBy(&base), past: found.Past, now: found.Now, marked: len(marks) > 0}
 	if live && mvcc.Live(&base, b.Time) {
 		c.state = keycmd.State{Found: true, Type: TypeOf(base.Type), Value: bytes.Clone(base.Value), Deadline: base.Expires}
+		c.row = base.Flags&mvcc.Filled != 0 || mvcc.IsHint(&base)
 	} else if !mvcc.Decided(&base) {
 		c.unsure = !mvcc.Blank(base.Version) || d.Replica.Evicts()
 	}
@@ -89,11 +92,20 @@ func (c *cell) isAs(w *wire.Watch) bool {
 	return c.base.Version == w.Version && c.retimed == w.Retimed || !w.Found && c.base.Expires < w.At
 }
 
+// become takes the state that a command has left. One that changes only the TTL hands back the very same value.
+func (c *cell) become(next keycmd.State) {
+	old := c.state.Value
+	c.row = c.row && next.Found && len(next.Value) == len(old) && (len(old) == 0 || &next.Value[0] == &old[0])
+	c.state, c.changed = next, true
+}
+
 func (c *cell) result() wire.KeyRecord {
 	s := &c.state
 	record := mvcc.Record{Version: c.version, Type: table.DecidedString + table.Type(s.Type), Value: s.Value, Expires: s.Deadline}
 	if !s.Found {
 		record = mvcc.Record{Version: c.version, Type: table.DecidedString, Flags: mvcc.Dead}
+	} else if c.row {
+		mvcc.MakeHint(&record)
 	}
 	return wire.KeyRecord{Key: c.key, Record: record}
 }
