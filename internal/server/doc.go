@@ -13,11 +13,12 @@
 //
 // Start at conn.handle, which takes the socket's input, and the table in commands.go.
 //
-//	WP.* commands            causal, localread, atomic, fill, ticket, messageid
+//	WP.* commands            causal, localread, atomic, fill, ticket, messageid, barrier, dump
 //	plain commands           plain, plaintoken, expire, multi, scan; held, heldreads and heldwrites for runs
-//	commands without keys    handshake, cluster, info, describe, slowlog
-//	to the host and back     request, submit, deliver
-//	who may do what          access
-//	limits and overload      budget, input, large, overload, watch, workspace
+//	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region
+//	to the host and back     backend, request, submit, deliver; timing counts them
+//	who may do what          access, scopes
+//	arguments and errors     args, refusals, cutoff
+//	limits and overload      budget, input, large, overload, watch, workspace, maxclients, turns, tunables
 //	writes without an ID     arrival, resend, writeorder
 package server
