@@ -31,7 +31,7 @@ func TestAWriteThatWaitedInAStallUndoesNoneWithAVersionFromAfterIt(t *testing.T)
 		"a set":         {Kind: gateway.Set, Plain: true},
 		"a delete":      {Kind: gateway.Del, Plain: true},
 		"an expiry":     {Kind: gateway.Expire, Plain: true, Deadline: 1},
-		"with no round": {Kind: gateway.Set, SideBySide: true},
+		"with no round": {Kind: gateway.Set, Place: gateway.Place{SideBySide: true}},
 	} {
 		t.Run(name+", and one sent as it ends", func(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
@@ -75,7 +75,7 @@ func TestAWaitBehindReadsRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 		w.runFor(4 * second)
 		w.must(m, "fare", gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: m.present() + 200*ms, Rand: 1}})
 		w.runFor(second)
-		w.must(m, "fare", gateway.Op{Kind: gateway.Set, Plain: true, Queued: 900 * ms})
+		w.must(m, "fare", gateway.Op{Kind: gateway.Set, Plain: true, Place: gateway.Place{Queued: 900 * ms}})
 	})
 }
 
@@ -98,7 +98,7 @@ func TestOneOfTwoDeletesCountsAKeyThatWasSetInAStall(t *testing.T) {
 		w.runFor(20 * ms)
 		first := w.must(w.machines[1], "fare", del)
 		stalled.resume()
-		set := w.do(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true, ArrivedBy: arrived})
+		set := w.do(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true, Place: gateway.Place{ArrivedBy: arrived}})
 		if set.Overtaken() {
 			set = w.must(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true})
 		}

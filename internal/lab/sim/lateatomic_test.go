@@ -23,7 +23,7 @@ func TestTheLargestTransactionIsKeptAfterAStall(t *testing.T) {
 		arrived := stalled.mono()
 		w.runFor(40 * ms)
 		stalled.resume()
-		w.must(stalled, "k", gateway.Op{Kind: gateway.Atomic, Plain: true, ArrivedBy: arrived, Changes: []gateway.Change{change}})
+		w.must(stalled, "k", gateway.Op{Kind: gateway.Atomic, Plain: true, Place: gateway.Place{ArrivedBy: arrived}, Changes: []gateway.Change{change}})
 		for _, m := range w.machines {
 			if got := w.must(m, "k", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Value; string(got) != string(change.Value) {
 				w.failf("the value has %d bytes", len(got))
@@ -39,7 +39,7 @@ func TestAtomicWritesThatYieldInAStallGiveTheirTurnsBack(t *testing.T) {
 			w.machines[1].submit(&gateway.Op{Kind: gateway.Set, Keys: [][]byte{fareKey}, Value: []byte("455"), Done: func(*gateway.Op) {}})
 		}
 		for range 4 {
-			if fare, err := w.afterAStall(gateway.Op{Kind: gateway.Atomic, SideBySide: true, Changes: changes}, overtake, func() {}); fare != "455" || err == nil {
+			if fare, err := w.afterAStall(gateway.Op{Kind: gateway.Atomic, Place: gateway.Place{SideBySide: true}, Changes: changes}, overtake, func() {}); fare != "455" || err == nil {
 				w.failf("the fare is %q, and the late write gave %v", fare, err)
 			}
 		}

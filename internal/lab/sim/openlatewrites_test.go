@@ -28,7 +28,7 @@ func TestASetThatWaitedInAStallIsNotRefused(t *testing.T) {
 				w.must(m, "fare", c.other)
 				w.runFor(20 * ms)
 				stalled.resume()
-				if err := w.do(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true, ArrivedBy: arrived}).Err; err != nil {
+				if err := w.do(stalled, "fare", gateway.Op{Kind: gateway.Set, Plain: true, Place: gateway.Place{ArrivedBy: arrived}}).Err; err != nil {
 					w.failf("the set gave %v", err)
 				}
 			})

@@ -43,7 +43,7 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 		"abandoned":                {op: set, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
 		"a delete":                 {op: gateway.Op{Kind: gateway.Del, Plain: true}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
 		"an expiry":                {op: gateway.Op{Kind: gateway.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
-		"with no round":            {op: gateway.Op{Kind: gateway.Set, SideBySide: true}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
+		"with no round":            {op: gateway.Op{Kind: gateway.Set, Place: gateway.Place{SideBySide: true}}, other: 20 * ms, err: gateway.ErrTryAgain, want: "455"},
 		"sent after":               {op: set, arrives: 45 * ms, other: 5 * ms, want: "399"},
 		"of a key in use":          {op: set, other: 20 * ms, again: 15 * ms, want: "456"},
 		"of a key in less use":     {op: set, other: 20 * ms, again: 130 * ms, want: "456"},
@@ -177,7 +177,7 @@ func TestOnlyAWriteThatIsShownEndsAYield(t *testing.T) {
 				}
 				w.runFor(warmUp)
 				stalled.pause()
-				late := gateway.Op{Kind: kind, Value: []byte("399"), ArrivedBy: stalled.mono()}
+				late := gateway.Op{Kind: kind, Value: []byte("399"), Place: gateway.Place{ArrivedBy: stalled.mono()}}
 				w.after(20*ms, func() { write(other, gateway.Op{Kind: gateway.Set, Value: []byte("455")}) })
 				w.runFor(60 * ms)
 				stalled.resume()
