@@ -17,6 +17,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/daemon"
 	"github.com/waypoint-cache/waypoint/internal/daemon/settings"
 	"github.com/waypoint-cache/waypoint/internal/observe/logsink"
+	"github.com/waypoint-cache/waypoint/internal/runtime/keep"
 )
 
 type serveCmd struct {
@@ -65,27 +66,29 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 	hooks.Abort = func(again bool) {
 		output.Flush()
 		if again && ctx.Err() == nil {
-			log.Error("the node stops", "error", startAgain())
+			log.Error("the node stops", "error", startAgain(nil))
 			output.Flush()
 		}
 		os.Exit(1)
 	}
+	var kept keep.Memory
+	hooks.Inherited, hooks.Keep = keep.Inherited(), func(m keep.Memory) { kept = m }
 	err := daemon.Run(ctx, c.Config, hooks, log)
 	if !errors.Is(err, control.ErrRestart) || ctx.Err() != nil {
 		return err
 	}
 	output.Flush()
-	return startAgain()
+	return startAgain(kept)
 }
 
 // outliveTheTerminal keeps a server running when its terminal, or the reader of its logs, goes away.
 func outliveTheTerminal() { signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) }
 
 // startAgain keeps the process's ID, so a restart needs nothing of a supervisor.
-func startAgain() error {
+func startAgain(kept keep.Memory) error {
 	binary, err := daemon.Binary()
 	if err == nil {
-		err = syscall.Exec(binary, os.Args, os.Environ())
+		err = kept.Exec(binary)
 	}
 	return fmt.Errorf("restart: %w", err)
 }

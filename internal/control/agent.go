@@ -48,8 +48,8 @@ type Config struct {
 	// MemoryLimit is that of the node, which is given only replicas that fit. Zero
 	// is for a node that evicts, and so makes room for any.
 	MemoryLimit int64
-	// CheckSuccessor, if set, says why the node would not come back from a restart.
-	CheckSuccessor func(context.Context) error
+	// CheckSuccessor, if set, says why the node would not come back from a restart, alone or together with all others.
+	CheckSuccessor func(ctx context.Context, together bool) error
 	Network        Network
 	Log            *slog.Logger
 }

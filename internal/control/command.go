@@ -25,7 +25,9 @@ const (
 	DoUndrain Verb = "undrain"
 	// DoRestart restarts the first of Nodes, if it is still that Process.
 	DoRestart Verb = "restart"
-	// DoCheck changes nothing, and is refused if DoRestart would be.
+	// DoRestartAll restarts at once every node that is still one of Processes. It checks nothing.
+	DoRestartAll Verb = "restart-all"
+	// DoCheck changes nothing, and is refused if DoRestart would be. With Together, the peer protocol may change.
 	DoCheck Verb = "check"
 	// DoBootstrap starts a Raft group among the nodes that answer, however few.
 	DoBootstrap Verb = "convene"
@@ -63,6 +65,9 @@ type Command struct {
 	Nodes   []string `json:"nodes,omitempty"`
 	Process string   `json:"process,omitempty"`
 	Charter *State   `json:"charter,omitempty"`
+
+	Processes []string `json:"processes,omitempty"`
+	Together  bool     `json:"together,omitempty"`
 
 	Scope topology.Scope         `json:"scope,omitzero"`
 	Home  topology.HomeChange    `json:"home,omitzero"`
@@ -118,6 +123,8 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return nil, errors.New("this node has not joined a cluster yet")
 	case c.Do == DoList:
 		return nil, nil
+	case c.Do == DoRestartAll:
+		return nil, a.restartAll(ctx, all, c)
 	case c.Do == DoRetire:
 		return nil, a.retire(ctx, all, c)
 	case s != nil && s.Retired:
@@ -161,12 +168,17 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 func (a *Agent) obey(ctx context.Context, c Command) error {
 	switch c.Do {
 	case DoCheck:
-		return a.checkSuccessor(ctx)
+		return a.checkSuccessor(ctx, c.Together)
+	case DoRestartAll:
+		if slices.Contains(c.Processes, a.process) {
+			notify(a.restart)
+		}
+		return nil
 	case DoRestart:
 		if c.Process != a.process {
 			return nil
 		}
-		err := a.checkSuccessor(ctx)
+		err := a.checkSuccessor(ctx, false)
 		if err == nil {
 			notify(a.restart)
 		}
@@ -194,11 +206,11 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 	return fmt.Errorf("%q is not the leader", a.cfg.Self.Name)
 }
 
-func (a *Agent) checkSuccessor(ctx context.Context) error {
+func (a *Agent) checkSuccessor(ctx context.Context, together bool) error {
 	if a.cfg.CheckSuccessor == nil {
 		return nil
 	}
-	if err := a.cfg.CheckSuccessor(ctx); err != nil {
+	if err := a.cfg.CheckSuccessor(ctx, together); err != nil {
 		return RefusedError(fmt.Sprintf("%q keeps running, since it would not start again: %v", a.cfg.Self.Name, err))
 	}
 	return nil

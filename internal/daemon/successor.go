@@ -17,8 +17,10 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/runtime/keep"
 	"github.com/waypoint-cache/waypoint/internal/shared/version"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
@@ -43,6 +45,8 @@ type Summary struct {
 	// Advertised has those by which others would call them.
 	Advertised [3]string `json:"advertised"`
 	Join       []string  `json:"join"`
+	// MemoryLayout is the same for two releases if one can go on with the other's memory.
+	MemoryLayout string `json:"memory_layout"`
 }
 
 // Check finds what would stop a node as it starts, short of opening its ports and
@@ -67,6 +71,7 @@ func Check(cfg Config) (Summary, error) {
 		Version: version.String(), PeerProtocol: link.Version, OldestPeerProtocol: link.OldestVersion,
 		Name: cfg.Name, Region: cfg.Region, Zone: cfg.Zone, Dir: cfg.Dir, Keys: cfg.Keys,
 		Listen: [3]string{cfg.Listen, cfg.PeerListen, cfg.HTTPListen}, Advertised: cfg.advertised(), Join: cfg.Join,
+		MemoryLayout: keep.Layout(),
 	}, nil
 }
 
@@ -106,7 +111,7 @@ func everyHost(addr *net.TCPAddr) bool { return addr.IP == nil || addr.IP.IsUnsp
 func Binary() (string, error) { return exec.LookPath(os.Args[0]) }
 
 // checkSuccessor says why this node would not come back from a restart.
-func (d *daemon) checkSuccessor(ctx context.Context) error {
+func (d *daemon) checkSuccessor(ctx context.Context, together bool) error {
 	binary, err := Binary()
 	if err != nil {
 		return err
@@ -126,6 +131,10 @@ func (d *daemon) checkSuccessor(ctx context.Context) error {
 	if err := d.checkIdentity(&next); err != nil {
 		return err
 	}
+	if !together && (next.PeerProtocol < link.OldestVersion || next.OldestPeerProtocol > link.Version) {
+		return fmt.Errorf("release %s cannot talk to this one; to change to it, give every node that binary, and add --together", next.Version)
+	}
+	d.successorInherits.Store(slab.CanShare && next.MemoryLayout == keep.Layout())
 	return cmp.Or(d.checkPorts(ctx, &next), d.checkJoin(ctx, &next))
 }
 
@@ -141,8 +150,6 @@ func (d *daemon) checkIdentity(next *Summary) error {
 	switch {
 	case !os.SameFile(ownDir, nextDir):
 		return fmt.Errorf("--dir would be %q, which does not hold this node's data; to move that, stop the node", next.Dir)
-	case next.PeerProtocol < link.OldestVersion || next.OldestPeerProtocol > link.Version:
-		return fmt.Errorf("release %s cannot talk to this one; to change to it, stop every node", next.Version)
 	case (d.keys == nil) != (next.Keys == ""):
 		return errors.New("--keys would be turned on or off, and so part this node from the others; to do that, stop every node")
 	case d.keys != nil && !d.keys.Accepts(next.Keys):

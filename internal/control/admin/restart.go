@@ -107,10 +107,8 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 		due, skipped = append(due, reports...), append(skipped, silent...)
 	}
 	// Each node checks again in its turn. Asking all first keeps a mistake from leaving half of them changed.
-	for _, r := range due {
-		if _, err := a.do(ctx, control.Command{Do: control.DoCheck, Region: r.Region, Nodes: []string{r.Name}}); err != nil {
-			return fmt.Errorf("no node was restarted: %w", err)
-		}
+	if err := a.checkSuccessors(ctx, due, false); err != nil {
+		return err
 	}
 	slices.SortStableFunc(due, func(x, y *control.Report) int { return cmp.Compare(y.Vitals.Uptime, x.Vitals.Uptime) })
 	for total := len(due); len(due) > 0; {
@@ -123,12 +121,21 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 			}
 			return now
 		})
-		if err := a.restartTogether(ctx, turn, fmt.Sprintf("%d of %d", total-len(due), total)); err != nil {
+		if err := a.restartTurn(ctx, turn, fmt.Sprintf("%d of %d", total-len(due), total)); err != nil {
 			return err
 		}
 	}
 	if len(skipped) > 0 {
 		return fmt.Errorf("%q did not answer, and may still run as before; restart them by name, or drain them", skipped)
+	}
+	return nil
+}
+
+func (a *Admin) checkSuccessors(ctx context.Context, due []*control.Report, together bool) error {
+	for _, r := range due {
+		if _, err := a.do(ctx, control.Command{Do: control.DoCheck, Region: r.Region, Nodes: []string{r.Name}, Together: together}); err != nil {
+			return fmt.Errorf("no node was restarted: %w", err)
+		}
 	}
 	return nil
 }
@@ -160,7 +167,7 @@ func (a *Admin) callRoll(ctx context.Context, b batch) (reports []*control.Repor
 	return reports, silent, err
 }
 
-func (a *Admin) restartTogether(ctx context.Context, turn []*control.Report, progress string) error {
+func (a *Admin) restartTurn(ctx context.Context, turn []*control.Report, progress string) error {
 	var names []string
 	for _, old := range turn {
 		names = append(names, old.Name)
@@ -183,7 +190,7 @@ func (a *Admin) restartTogether(ctx context.Context, turn []*control.Report, pro
 		}
 	}
 	for _, old := range turn {
-		if err := a.awaitReturn(ctx, old); err != nil {
+		if err := a.awaitReturn(ctx, old, nil); err != nil {
 			return fmt.Errorf("%q was stopped and does not serve yet, so look at its log: %w", old.Name, err)
 		}
 	}
@@ -193,7 +200,8 @@ func (a *Admin) restartTogether(ctx context.Context, turn []*control.Report, pro
 
 // awaitReturn waits until a new process is ready in place of the old. One that is
 // replaying its journal answers meanwhile, so a long silence means that it has ended.
-func (a *Admin) awaitReturn(ctx context.Context, old *control.Report) error {
+// An order that the old one may have missed is repeated for as long as that answers.
+func (a *Admin) awaitReturn(ctx context.Context, old *control.Report, order *control.Command) error {
 	heard := time.Now()
 	return a.watch(ctx, old.Region, func(r region) (bool, error) {
 		now := r.present[old.Name]
@@ -201,6 +209,10 @@ func (a *Admin) awaitReturn(ctx context.Context, old *control.Report) error {
 			heard = time.Now()
 		} else if time.Since(heard) > patience {
 			return false, fmt.Errorf("it has been silent for %v", patience)
+		}
+		if now != nil && now.Process == old.Process && order != nil {
+			_, err := a.do(ctx, *order)
+			return false, err
 		}
 		return now != nil && now.Process != old.Process && now.Ready, nil
 	})

@@ -22,6 +22,9 @@ var harmless = []fault{
 var budgeted = []fault{(*world).loseData, (*world).loseData, (*world).move, (*world).replace, (*world).ambush}
 
 func (w *world) startFaults() {
+	for _, m := range w.machines {
+		m.plansRestarts = true
+	}
 	switch w.scenario {
 	case Outage:
 		w.after(w.between(0, 200*ms), w.outage)
@@ -247,6 +250,9 @@ func (w *world) crash(m *machine) { w.crashFor(m, w.faultSpan()) }
 func (w *world) crashFor(m *machine, d stamp.Time) {
 	if m.node != nil {
 		w.strike("crash", m)
+		if m.plansRestarts && m.running() && (m.boots+m.index)%2 == 0 {
+			m.stopAsPlanned()
+		}
 		m.stop(20 * ms)
 		w.restartAfter(m, d)
 	}

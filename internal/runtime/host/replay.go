@@ -21,13 +21,31 @@ var (
 	stretchBytes, stretchesAhead = 2 << 20, 4
 )
 
-// newArenas returns as many as are worth filling at once.
-func newArenas(journalBytes, memoryLimit int64) slab.Arenas {
-	arenas := make(slab.Arenas, max(min(journalBytes/arenaJournalBytes, memoryLimit/arenaLimitBytes, int64(threads.Most())), 1))
-	for i := range arenas {
-		arenas[i] = slab.New()
+// addArenas returns enough for the limit. Unless some were kept, it returns as many as are worth filling at once.
+func addArenas(arenas slab.Arenas, journalBytes, memoryLimit int64) (slab.Arenas, error) {
+	want := 1 + memoryLimit/arenaShareBytes
+	if len(arenas) == 0 {
+		want = max(want, min(journalBytes/arenaJournalBytes, memoryLimit/arenaLimitBytes, int64(threads.Most())))
 	}
-	return arenas
+	for int64(len(arenas)) < want {
+		a, err := newArena()
+		if err != nil {
+			arenas.Close()
+			return nil, err
+		}
+		arenas = append(arenas, a)
+	}
+	return arenas, nil
+}
+
+// arenaShareBytes is the most of the limit that falls to one arena, which leaves it room for uneven shards.
+const arenaShareBytes = slab.MaxBytes / 4
+
+func newArena() (*slab.Arena, error) {
+	if slab.CanShare {
+		return slab.NewShared()
+	}
+	return slab.New(), nil
 }
 
 // openJournal replays the journal in dir into n, which has so many arenas.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -64,6 +65,17 @@ func (p *Packer) Dictionary(id ID) []byte {
 		return d.content
 	}
 	return nil
+}
+
+// Dictionaries yields the content of each that is known, in the order of their learning.
+func (p *Packer) Dictionaries() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, d := range p.known.Load().inOrder {
+			if !yield(d.content) {
+				return
+			}
+		}
+	}
 }
 
 // Learn adds a dictionary that came from a journal or another node.

@@ -51,6 +51,33 @@ type Mapping struct {
 
 // Map opens the file from an Arena's ReadOnly, which may then be closed. The memory outlives its writer.
 func Map(file *os.File) (*Mapping, error) {
+	mem, err := mapStore(file, unix.PROT_READ)
+	if err != nil {
+		return nil, err
+	}
+	return &Mapping{mem: mem, owned: true}, nil
+}
+
+// Detach is Close for a shared Arena whose memory is to live on. It returns the file for Inherit.
+func (a *Arena) Detach() *os.File {
+	a.pool.touching.Wait()
+	a.loosening.Wait()
+	unmapFile(a.shared)
+	file := a.file
+	*a = Arena{}
+	return file
+}
+
+// Inherit takes over the file of an Arena that was kept, unless it fails. Call Resume next.
+func Inherit(file *os.File) (*Arena, error) {
+	mem, err := mapStore(file, unix.PROT_READ|unix.PROT_WRITE)
+	if err != nil {
+		return nil, err
+	}
+	return &Arena{file: file, shared: mem}, nil
+}
+
+func mapStore(file *os.File, protection int) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -58,11 +85,7 @@ func Map(file *os.File) (*Mapping, error) {
 	if info.Size() != fileBytes {
 		return nil, fmt.Errorf("%s is not a shared store of this release", file.Name())
 	}
-	mem, err := mapFile(file, unix.PROT_READ)
-	if err != nil {
-		return nil, err
-	}
-	return &Mapping{mem: mem, owned: true}, nil
+	return mapFile(file, protection)
 }
 
 // Close unmaps what Map mapped. No reader may still be using it.

@@ -9,18 +9,35 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// NewShared returns an Arena that other processes can read; see ReadOnly.
-func NewShared() (*Arena, error) {
-	fd, err := unix.MemfdCreate("waypoint-store", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+// CanShare says whether this system has shared Arenas.
+const CanShare = true
+
+// NewFile returns an empty file in memory. It is in no directory, so no mount's size limits it, and
+// it goes with its last descriptor or mapping. Only this user may open it again, and only to read.
+func NewFile(label string) (*os.File, error) {
+	fd, err := unix.MemfdCreate(label, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
-	a := &Arena{file: os.NewFile(uintptr(fd), "shared store")}
-	if err := errors.Join(a.file.Chmod(0o400), a.file.Truncate(fileBytes), sealSize(a.file)); err != nil {
-		return nil, errors.Join(err, a.file.Close())
+	file := os.NewFile(uintptr(fd), label)
+	if err := file.Chmod(0o400); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	if a.shared, err = mapFile(a.file, unix.PROT_READ|unix.PROT_WRITE); err != nil {
-		return nil, errors.Join(err, a.file.Close())
+	return file, nil
+}
+
+// NewShared returns an Arena that other processes can read; see ReadOnly.
+func NewShared() (*Arena, error) {
+	file, err := NewFile("waypoint-store")
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Truncate(fileBytes), sealSize(file)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	a, err := Inherit(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return a, nil
 }

@@ -10,6 +10,12 @@ import (
 
 var errNotLinux = fmt.Errorf("a shared store needs Linux: %w", errors.ErrUnsupported)
 
+// CanShare says whether this system has shared Arenas.
+const CanShare = false
+
+// NewFile fails.
+func NewFile(string) (*os.File, error) { return nil, errNotLinux }
+
 // NewShared fails.
 func NewShared() (*Arena, error) { return nil, errNotLinux }
 
