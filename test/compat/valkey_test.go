@@ -15,10 +15,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
-// script is run on both servers, which must give the same replies. After "~"
+// dialogue is run on both servers, which must give the same replies. After "~"
 // the elements may come in any order. After "+" Waypoint may add to the end of
 // Valkey's words.
-const script = `
+const dialogue = `
 PING; PING hello; PING a b; ECHO hi; ECHO; SELECT 0; +SELECT 99; SELECT x; HELLO 4; HELLO x; HELLO 3 WHAT
 AUTH x; AUTH default x; AUTH nobody x; AUTH a b c
 CLIENT GETNAME; CLIENT SETNAME shop; CLIENT GETNAME; CLIENT SETNAME "a b"; CLIENT SETINFO LIB-NAME x; CLIENT NO-EVICT ON; CLIENT TRACKING OFF
@@ -104,7 +104,7 @@ func compareReplies(t *testing.T) (finished bool) {
 		if ours, theirs := waypoint.Do("HELLO", protocol), valkey.Do("HELLO", protocol); ours.Kind != theirs.Kind || len(ours.Elems) > len(theirs.Elems) {
 			t.Errorf("HELLO %s gave %s; Valkey gave %s", protocol, resptest.Text(ours), resptest.Text(theirs))
 		}
-		for line := range strings.FieldsFuncSeq(script, func(r rune) bool { return r == ';' || r == '\n' }) {
+		for line := range strings.FieldsFuncSeq(dialogue, func(r rune) bool { return r == ';' || r == '\n' }) {
 			line = strings.TrimSpace(line)
 			args, _, err := resp.ParseCommand([]byte(strings.TrimLeft(line, "~+")+"\n"), nil)
 			if err != nil {

@@ -1,6 +1,35 @@
 package keycmd
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+)
+
+// collection is a value other than a string, or some neighbouring entries of one.
+//
+// The stored form never changes. It is the number of entries, as a uvarint and never zero,
+// and then the entries. Each is one or two items, and an item is its length, as a uvarint,
+// and then its bytes.
+//
+//	Hash       field, value                                       in the order of first writing
+//	Set        member                                             likewise
+//	SortedSet  member, score as the 8 big-endian bytes of a double  by score, and then by member
+//	List       element                                            from left to right
+//
+// There is no index. Every change copies and replicates the whole value, which costs more than a search.
+type collection struct {
+	of   Type
+	n    int
+	body []byte
+}
+
+// open returns the key's value, which is of that type or absent.
+func (r *Runner) open(t Type) collection {
+	_, size := binary.Uvarint(r.state.Value)
+	return collection{t, r.state.items(), r.state.Value[max(size, 0):]}
+}
 
 // items returns how many entries a value other than a string has.
 func (s *State) items() int {
@@ -9,4 +38,230 @@ func (s *State) items() int {
 	}
 	n, _ := binary.Uvarint(s.Value)
 	return int(min(n, uint64(len(s.Value))))
+}
+
+// join makes the key's value of the parts. A value with no entries is deleted.
+func (r *Runner) join(parts ...collection) {
+	n, size := 0, binary.MaxVarintLen32
+	for _, part := range parts {
+		n, size = n+part.n, size+len(part.body)
+	}
+	if n == 0 {
+		r.remove()
+		return
+	}
+	value := binary.AppendUvarint(make([]byte, 0, size), uint64(n))
+	for _, part := range parts {
+		value = append(value, part.body...)
+	}
+	r.store(parts[0].of, value)
+}
+
+func (c *collection) paired() bool { return c.of == Hash || c.of == SortedSet }
+
+func (c *collection) add(name, value []byte) {
+	c.n, c.body = c.n+1, appendItem(c.body, name)
+	if c.paired() {
+		c.body = appendItem(c.body, value)
+	}
+}
+
+// entryAt returns the entry at an offset in the body, and the offset after it.
+func (c *collection) entryAt(at int) (name, value []byte, next int) {
+	name, next = itemAt(c.body, at)
+	if c.paired() {
+		value, next = itemAt(c.body, next)
+	}
+	return name, value, min(next, len(c.body))
+}
+
+func (c collection) all(yield func(name, value []byte) bool) {
+	for i, at := 0, 0; i < c.n; i++ {
+		name, value, next := c.entryAt(at)
+		if at = next; !yield(name, value) {
+			return
+		}
+	}
+}
+
+func (c collection) inOrder(backward bool) iter.Seq2[[]byte, []byte] {
+	if !backward {
+		return c.all
+	}
+	return func(yield func(name, value []byte) bool) {
+		offsets := make([]int, c.n)
+		for i := 1; i < c.n; i++ {
+			_, _, offsets[i] = c.entryAt(offsets[i-1])
+		}
+		for _, at := range slices.Backward(offsets) {
+			if name, value, _ := c.entryAt(at); !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+// cut returns the first n entries, and the others.
+func (c collection) cut(n int) (head, tail collection) {
+	if n >= c.n {
+		return c, collection{of: c.of}
+	}
+	at := 0
+	for range n {
+		_, _, at = c.entryAt(at)
+	}
+	return collection{c.of, n, c.body[:at]}, collection{c.of, c.n - n, c.body[at:]}
+}
+
+// split returns the entries from one rank up to another, with those before and after them.
+func (c collection) split(from, to int) (before, within, after collection) {
+	before, within = c.cut(from)
+	within, after = within.cut(max(to-from, 0))
+	return before, within, after
+}
+
+// ranks turns Redis's range, which includes its end and counts from the right if negative, into split's.
+func (c *collection) ranks(first, last int64) (from, to int) {
+	n := int64(c.n)
+	if first < 0 {
+		first = max(0, first+n)
+	}
+	if last < 0 {
+		last += n
+	}
+	if last = min(last, n-1); first > last {
+		return 0, 0
+	}
+	return int(first), int(last + 1)
+}
+
+// entry is one that a command names.
+type entry struct {
+	name, value    []byte
+	present, dirty bool
+	// from and to bound it in the body that it was looked up in. Both are zero if it was not there.
+	from, to int
+}
+
+// put reports whether the entry is new.
+func (e *entry) put(value []byte) (added bool) {
+	added = !e.present
+	e.dirty = e.dirty || added || !bytes.Equal(e.value, value)
+	e.value, e.present = value, true
+	return added
+}
+
+// lookUp finds, in one pass, the entry named by every step'th of names. Equal names share an entry.
+func (c *collection) lookUp(names [][]byte, step int) []*entry {
+	const fewNames = 8
+	count := (len(names) + step - 1) / step
+	entries, distinct := make([]*entry, count), make([]entry, 0, count)
+	var index map[string]*entry
+	if count > fewNames {
+		index = make(map[string]*entry, count)
+	}
+	find := func(name []byte) *entry {
+		if index != nil {
+			return index[string(name)]
+		}
+		for i := range distinct {
+			if bytes.Equal(distinct[i].name, name) {
+				return &distinct[i]
+			}
+		}
+		return nil
+	}
+	for i := range entries {
+		name := names[i*step]
+		if entries[i] = find(name); entries[i] == nil {
+			distinct = append(distinct, entry{name: name})
+			entries[i] = &distinct[len(distinct)-1]
+			if index != nil {
+				index[string(name)] = entries[i]
+			}
+		}
+	}
+	for at, missing := 0, len(distinct); at < len(c.body) && missing > 0; {
+		name, value, next := c.entryAt(at)
+		if e := find(name); e != nil {
+			e.value, e.present, e.from, e.to = value, true, at, next
+			missing--
+		}
+		at = next
+	}
+	return entries
+}
+
+func (c *collection) find(name []byte) *entry { return c.lookUp([][]byte{name}, 1)[0] }
+
+// save stores the collection with the changes that were made to its entries.
+func (r *Runner) save(c collection, entries ...*entry) {
+	var old, fresh []*entry
+	for _, e := range entries {
+		if e.dirty && e.to > 0 {
+			old = append(old, e)
+		}
+		if e.dirty && e.present && (e.to == 0 || c.of == SortedSet) {
+			fresh = append(fresh, e)
+		}
+		e.dirty = false
+	}
+	if len(old)+len(fresh) == 0 {
+		return
+	}
+	slices.SortFunc(old, func(a, b *entry) int { return a.from - b.from })
+	// Only the sum of the parts' counts matters, so the first has that of all the unchanged entries.
+	parts, at := append(make([]collection, 0, 8), collection{of: c.of, n: max(c.n-len(old), 0)}), 0
+	for _, e := range old {
+		parts, at = append(parts, collection{body: c.body[at:e.from]}), e.to
+		if e.present && c.of != SortedSet {
+			parts = append(parts, collect(c.of, e))
+		}
+	}
+	parts = append(parts, collection{body: c.body[at:]})
+	if c.of == SortedSet {
+		r.join(insertInOrder(parts, fresh)...)
+	} else {
+		r.join(append(parts, collect(c.of, fresh...))...)
+	}
+}
+
+func collect(t Type, entries ...*entry) collection {
+	c := collection{of: t}
+	for _, e := range entries {
+		c.add(e.name, e.value)
+	}
+	return c
+}
+
+// length is HLEN, SCARD, ZCARD and LLEN.
+func (r *Runner) length([][]byte) error { return r.replyInt(r.state.items()) }
+
+// has is HEXISTS and SISMEMBER.
+func (r *Runner) has(args [][]byte) error {
+	c := r.open(r.state.Type)
+	return r.replyBool(c.find(args[0]).present)
+}
+
+// drop is HDEL, SREM and ZREM.
+func (r *Runner) drop(args [][]byte) error {
+	c, dropped := r.open(r.state.Type), 0
+	entries := c.lookUp(args, 1)
+	for _, e := range entries {
+		if e.present {
+			e.present, e.dirty = false, true
+			dropped++
+		}
+	}
+	r.save(c, entries...)
+	return r.replyInt(dropped)
+}
+
+// replyNames replies with the first item of each entry.
+func (r *Runner) replyNames(kind byte, c collection, backward bool) error {
+	r.out = slices.Grow(r.out.header(kind, c.n), c.n+len(c.body))
+	for name := range c.inOrder(backward) {
+		r.out = r.out.Bulk(name)
+	}
+	return nil
 }

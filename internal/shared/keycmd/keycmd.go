@@ -8,7 +8,7 @@
 //	replies                    reply
 //	any type                   keys, lifetime
 //	strings                    strings, numbers
-//	other types                collection for their format; hash, set, sortedset, ranges, list
+//	other types                collection for their format; hash, set, sortedset, ranges, list, scan
 package keycmd
 
 import (
@@ -167,9 +167,11 @@ func (r *Runner) runSpec(spec *Spec, args [][]byte) {
 	}
 	r.work += workPerCommand + workPerArg*len(args) + workPerItem*r.state.items() + len(r.state.Value)/bytesPerWork
 	start := len(r.out)
-	err := ErrWrongType
+	var err error
 	if !r.state.Found || spec.on == anyType || spec.on == r.state.Type {
 		err = spec.run(r, args)
+	} else {
+		err = spec.mismatch(args)
 	}
 	if err != nil {
 		r.out = r.out[:start].Error(err.Error())
@@ -197,10 +199,8 @@ func (r *Runner) replyInt(n int) error {
 }
 
 func (r *Runner) replyBool(yes bool) error {
-	if yes {
-		return r.replyInt(1)
-	}
-	return r.replyInt(0)
+	r.out = r.out.bool(yes)
+	return nil
 }
 
 func (r *Runner) replyOK() error {
@@ -209,10 +209,6 @@ func (r *Runner) replyOK() error {
 }
 
 func (r *Runner) replyText(text []byte, found bool) error {
-	if found {
-		r.out = r.out.Bulk(text)
-	} else {
-		r.out = r.out.Null()
-	}
+	r.out = r.out.bulkOrNull(text, found)
 	return nil
 }

@@ -3,7 +3,11 @@ package keycmd
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math"
 	"math/big"
+	"strconv"
+	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
@@ -60,4 +64,37 @@ func (r *Runner) addDecimals(a, b *big.Float) ([]byte, error) {
 		text = text[1:]
 	}
 	return text, nil
+}
+
+func orZero(number []byte, found bool) []byte {
+	if found {
+		return number
+	}
+	return []byte("0")
+}
+
+func parseScore(text []byte) (score float64, ok bool) {
+	score, err := strconv.ParseFloat(string(text), 64)
+	return score, err == nil && !math.IsNaN(score) && !bytes.ContainsRune(text, '_')
+}
+
+// AppendDouble appends the fewest digits that name a double, with an exponent where Redis has one.
+func AppendDouble(dst []byte, f float64) []byte {
+	switch {
+	case math.IsNaN(f):
+		return append(dst, "nan"...)
+	case math.IsInf(f, 1):
+		return append(dst, "inf"...)
+	case math.IsInf(f, -1):
+		return append(dst, "-inf"...)
+	case f == math.Trunc(f) && math.Abs(f) <= 1<<62:
+		return strconv.AppendInt(dst, int64(f), 10)
+	}
+	mantissa, power, _ := strings.Cut(strconv.FormatFloat(f, 'e', -1, 64), "e")
+	exponent, _ := strconv.Atoi(power)
+	_, fraction, _ := strings.Cut(mantissa, ".")
+	if last := exponent - len(fraction); -7 < last && last < 8 || -4 < exponent && exponent < 4 {
+		return strconv.AppendFloat(dst, f, 'f', -1, 64)
+	}
+	return fmt.Appendf(dst, "%se%+d", mantissa, exponent)
 }

@@ -42,6 +42,23 @@ func (r Reply) Int(n int64) Reply { return binary.AppendVarint(append(r, kindInt
 // Null appends a missing value.
 func (r Reply) Null() Reply { return append(r, kindNull) }
 
+// NullArray appends a missing array.
+func (r Reply) NullArray() Reply { return append(r, kindNullArray) }
+
+func (r Reply) bulkOrNull(text []byte, found bool) Reply {
+	if found {
+		return r.Bulk(text)
+	}
+	return r.Null()
+}
+
+func (r Reply) bool(yes bool) Reply {
+	if yes {
+		return r.Int(1)
+	}
+	return r.Int(0)
+}
+
 // Array appends the header of an array; n elements must follow.
 func (r Reply) Array(n int) Reply { return r.header(kindArray, n) }
 
@@ -59,6 +76,32 @@ func (r Reply) next() (kind byte, text []byte, n int64, rest Reply) {
 		end = 1 + max(end, 0)
 	}
 	return r[0], text, n, r[min(end, len(r)):]
+}
+
+// Elements returns an array's elements, one after another, or false for any other reply.
+func (r Reply) Elements() (Reply, bool) {
+	if len(r) == 0 {
+		return nil, false
+	}
+	kind, _, _, rest := r.next()
+	return rest, kind == kindArray
+}
+
+// Count returns how many elements the reply has, at any depth.
+func (r Reply) Count() (n int) {
+	for ; len(r) > 0; n++ {
+		_, _, _, r = r.next()
+	}
+	return n
+}
+
+// Failure returns the text of an error, or nil for any other reply.
+func (r Reply) Failure() []byte {
+	if len(r) == 0 || r[0] != kindError {
+		return nil
+	}
+	text, _ := itemAt(r, 1)
+	return text
 }
 
 // AppendRESP appends the reply as Redis would send it.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -59,6 +61,12 @@ func (r *Runner) script(body []byte, readOnly bool) {
 
 // Now returns the time, which stands still while a script runs.
 func (s *Script) Now() stamp.Time { return s.runner.call.Now }
+
+// Fingerprint tells apart runs of one instant, to seed their random numbers.
+func (s *Script) Fingerprint() uint64 {
+	r := s.runner
+	return xxhash.Sum64(r.call.Key) + 3*xxhash.Sum64(r.call.Command) + 5*xxhash.Sum64(r.state.Value)
+}
 
 // Spend counts about so many nanoseconds of work. An error must end the script.
 func (s *Script) Spend(work int) error {

@@ -199,11 +199,7 @@ func count(sign int64) handler {
 }
 
 func (r *Runner) incrByFloat(args [][]byte) error {
-	value := []byte("0")
-	if r.state.Found {
-		value = r.state.Value
-	}
-	sum, err := r.addDecimals(parseDecimal(value), parseDecimal(args[0]))
+	sum, err := r.addDecimals(parseDecimal(orZero(r.state.Value, r.state.Found)), parseDecimal(args[0]))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,10 @@
 package keycmd
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"cmp"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // Spec describes a command.
 type Spec struct {
@@ -70,6 +74,63 @@ func init() {
 	writer(String, "decr", 2, count(-1))
 	writer(String, "decrby", 3, count(-1))
 	writer(String, "incrbyfloat", 3, (*Runner).incrByFloat)
+
+	reader(Hash, "hget", 3, (*Runner).getField)
+	reader(Hash, "hmget", -3, (*Runner).getFields)
+	reader(Hash, "hgetall", 2, (*Runner).getAllFields)
+	reader(Hash, "hkeys", 2, (*Runner).fieldNames)
+	reader(Hash, "hvals", 2, (*Runner).fieldValues)
+	reader(Hash, "hlen", 2, (*Runner).length)
+	reader(Hash, "hexists", 3, (*Runner).has)
+	reader(Hash, "hstrlen", 3, (*Runner).fieldLength)
+	reader(Hash, "hscan", -3, scan(Hash))
+	writer(Hash, "hset", -4, setFields("hset"))
+	writer(Hash, "hmset", -4, setFields("hmset"))
+	writer(Hash, "hsetnx", 4, (*Runner).setNewField)
+	writer(Hash, "hdel", -3, (*Runner).drop)
+	writer(Hash, "hincrby", 4, (*Runner).incrField)
+	writer(Hash, "hincrbyfloat", 4, (*Runner).incrFieldByFloat)
+
+	reader(Set, "smembers", 2, (*Runner).members)
+	reader(Set, "sismember", 3, (*Runner).has)
+	reader(Set, "smismember", -3, (*Runner).areMembers)
+	reader(Set, "scard", 2, (*Runner).length)
+	reader(Set, "sscan", -3, scan(Set))
+	writer(Set, "sadd", -3, (*Runner).addMembers)
+	writer(Set, "srem", -3, (*Runner).drop)
+	writer(Set, "spop", -2, (*Runner).popMembers)
+
+	reader(SortedSet, "zscore", 3, (*Runner).score)
+	reader(SortedSet, "zmscore", -3, (*Runner).scores)
+	reader(SortedSet, "zcard", 2, (*Runner).length)
+	reader(SortedSet, "zcount", 4, (*Runner).countScored)
+	reader(SortedSet, "zrank", 3, rank(left))
+	reader(SortedSet, "zrevrank", 3, rank(right))
+	reader(SortedSet, "zrange", -4, listScored(query{open: true}))
+	reader(SortedSet, "zrevrange", -4, listScored(query{backward: true}))
+	reader(SortedSet, "zrangebyscore", -4, listScored(query{byScore: true}))
+	reader(SortedSet, "zrevrangebyscore", -4, listScored(query{byScore: true, backward: true}))
+	reader(SortedSet, "zscan", -3, scan(SortedSet))
+	writer(SortedSet, "zadd", -4, (*Runner).addScored)
+	writer(SortedSet, "zincrby", 4, (*Runner).incrScore)
+	writer(SortedSet, "zrem", -3, (*Runner).drop)
+	writer(SortedSet, "zremrangebyrank", 4, removeScored(query{}))
+	writer(SortedSet, "zremrangebyscore", 4, removeScored(query{byScore: true}))
+	writer(SortedSet, "zpopmin", -2, popScored(left))
+	writer(SortedSet, "zpopmax", -2, popScored(right))
+
+	reader(List, "llen", 2, (*Runner).length)
+	reader(List, "lindex", 3, (*Runner).element)
+	reader(List, "lrange", 4, (*Runner).listRange)
+	writer(List, "lpush", -3, push(left, true))
+	writer(List, "rpush", -3, push(right, true))
+	writer(List, "lpushx", -3, push(left, false))
+	writer(List, "rpushx", -3, push(right, false))
+	writer(List, "lpop", -2, pop("lpop", left))
+	writer(List, "rpop", -2, pop("rpop", right))
+	writer(List, "lset", 4, (*Runner).setElement)
+	writer(List, "lrem", 4, (*Runner).removeElements)
+	writer(List, "ltrim", 4, (*Runner).trim)
 }
 
 // Specs returns every command. The caller must not change them.
@@ -92,6 +153,16 @@ func Find(name []byte) *Spec {
 
 // takes reports whether so many arguments may follow the key.
 func (s *Spec) takes(args int) bool { return args+2 == s.Arity || s.Arity < 0 && args+2 >= -s.Arity }
+
+// mismatch returns the error for a value of another type. Most of Redis's commands check
+// their arguments before that, and a run on no value finds what is wrong with those.
+func (s *Spec) mismatch(args [][]byte) error {
+	switch s.Name {
+	case "incrbyfloat", "lindex", "lset":
+		return ErrWrongType
+	}
+	return cmp.Or(s.run(new(Runner), args), ErrWrongType)
+}
 
 // Variadic reports whether Redis's command of this name takes more keys than the one here.
 func (s *Spec) Variadic() bool {

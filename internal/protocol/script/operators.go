@@ -1,0 +1,217 @@
+package script
+
+import (
+	"math"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// The globals that rewritten scripts call. No variable can have such a name.
+const (
+	opConcat    = "(..)"
+	opLength    = "(#)"
+	opModulo    = "(%)"
+	opNumber    = "(number)"
+	opWeigh     = "(weigh)"
+	opSpread    = "(...)"
+	opMade      = "(made)"
+	opField     = "(field)"
+	opPlace     = "(place)"
+	opPlaced    = "(placed)"
+	opSetGlobal = "(global)"
+)
+
+var operators = map[string]function{
+	opConcat: (*machine).concat,
+	opModulo: (*machine).modulo,
+	opPlace:  (*machine).place,
+	opPlaced: func(m *machine) int {
+		if m.placed == nil {
+			return 0
+		}
+		return m.give(m.placed)
+	},
+	opSetGlobal: func(m *machine) int { return m.fail(readOnly) },
+	opLength: func(m *machine) int {
+		switch v := m.Get(1).(type) {
+		case lua.LString:
+			return m.give(lua.LNumber(len(v)))
+		case *lua.LTable:
+			return m.give(lua.LNumber(m.length(v)))
+		}
+		return m.fail("attempt to get length of a %s value", m.Get(1).Type())
+	},
+	opNumber: func(m *machine) int {
+		if m.Get(1).Type() != lua.LTString {
+			return m.GetTop()
+		}
+		n, ok := m.toNumber(m.Get(1))
+		if !ok {
+			return m.fail("attempt to perform arithmetic on a string value")
+		}
+		return m.give(lua.LNumber(n))
+	},
+	opWeigh:  paying(func(m *machine) int { return weight(m.Get(1)) }),
+	opField:  paying(func(m *machine) int { return fieldWork + weight(m.Get(1)) + holeWork*arrayIndex(m.Get(1)) }),
+	opSpread: paying(func(m *machine) int { return valueWork * m.GetTop() }),
+	opMade: paying(func(m *machine) int {
+		if f, ok := m.Get(1).(*lua.LFunction); ok {
+			return fieldWork * (1 + len(f.Upvalues))
+		}
+		return tableWork
+	}),
+}
+
+const readOnly = "Attempt to modify a readonly table"
+
+// paying makes an operator that gives back its arguments.
+func paying(work func(*machine) int) function {
+	return func(m *machine) int {
+		m.spend(work(m))
+		return m.GetTop()
+	}
+}
+
+// weight is the work to compare or hash a value.
+func weight(v lua.LValue) int {
+	text, _ := v.(lua.LString)
+	return len(text)
+}
+
+// arrayIndex returns where in its array a table keeps a key, or zero if it is kept outside.
+func arrayIndex(key lua.LValue) int {
+	if n, _ := key.(lua.LNumber); n >= 1 && n < lua.LNumber(lua.MaxArrayIndex) && n == lua.LNumber(int(n)) {
+		return int(n)
+	}
+	return 0
+}
+
+func (m *machine) concat() int {
+	a, okA := m.toText(m.Get(1))
+	b, okB := m.toText(m.Get(2))
+	if !okA || !okB {
+		return m.metamethod("__concat", "concatenate", okA)
+	}
+	m.spend(valueWork + len(a) + len(b))
+	return m.give(lua.LString(a + b))
+}
+
+func (m *machine) modulo() int {
+	a, okA := m.Get(1).(lua.LNumber)
+	b, okB := m.Get(2).(lua.LNumber)
+	if !okA || !okB {
+		return m.metamethod("__mod", "perform arithmetic on", okA)
+	}
+	return m.give(a - lua.LNumber(math.Floor(float64(a/b))*float64(b)))
+}
+
+// metamethod leaves an operator to one of its two operands.
+func (m *machine) metamethod(name, verb string, firstIsGood bool) int {
+	a, b := m.Get(1), m.Get(2)
+	for _, operand := range []lua.LValue{a, b} {
+		if f := m.GetMetaField(operand, name); f != lua.LNil {
+			return m.give(m.call(f, a, b))
+		}
+	}
+	if firstIsGood {
+		a = b
+	}
+	return m.fail("attempt to %s a %s value", verb, a.Type())
+}
+
+// place precedes an assignment to a table's key, and to any table that __newindex passes it to.
+func (m *machine) place() int {
+	key := m.Get(2)
+	t, ok := m.Get(1).(*lua.LTable)
+	for i := 0; ok && i < lua.MaxTableGetLoop; i++ {
+		m.prepare(t, key)
+		t, ok = m.GetMetaField(t, "__newindex").(*lua.LTable)
+	}
+	m.placed = key
+	return m.give(m.Get(1))
+}
+
+// wear is what makes a table slow to measure or to walk: the machine never closes the gaps in one.
+type wear struct {
+	// holes is at least how many there are.
+	holes int
+	// walked is the last key that next gave.
+	walked lua.LValue
+}
+
+// prepare checks and pays for a write to a table.
+func (m *machine) prepare(t *lua.LTable, key lua.LValue) {
+	m.spend(valueWork + weight(key))
+	switch index := arrayIndex(key); {
+	case m.frozen[t]:
+		m.fail(readOnly)
+	case t.RawGet(key) != lua.LNil:
+		m.wearOut(t, 1) // it may be a deletion
+	case index == 0:
+		m.spend(fieldWork)
+	case index == 1 || t.RawGetInt(index-1) != lua.LNil:
+	default:
+		gap := max(index-m.length(t), 0)
+		m.spend(gap * holeWork)
+		m.wearOut(t, gap)
+	}
+}
+
+func (m *machine) wearOut(t *lua.LTable, holes int) {
+	w := m.worn[t]
+	if w == nil {
+		if w = new(wear); m.worn == nil {
+			m.worn = map[*lua.LTable]*wear{}
+		}
+		m.worn[t] = w
+	}
+	w.holes += holes
+}
+
+// set is rawset.
+func (m *machine) set(t *lua.LTable, key, value lua.LValue) {
+	m.prepare(t, key)
+	m.RawSet(t, key, value)
+}
+
+func (m *machine) length(t *lua.LTable) int {
+	if w := m.worn[t]; w != nil {
+		m.spend(2 * w.holes)
+	}
+	return t.Len()
+}
+
+// next returns the entry after a key. Each walk pays once for the table's holes.
+func (m *machine) next(t *lua.LTable, key lua.LValue) (next, value lua.LValue) {
+	next, value = t.Next(key)
+	m.spend(valueWork + weight(key) + weight(next))
+	if w := m.worn[t]; w != nil {
+		if key == lua.LNil || key != w.walked {
+			m.spend(w.holes * holeWork)
+		}
+		w.walked = next
+	}
+	return next, value
+}
+
+// entries walks a table, in the order of its array and then of first writing.
+func (m *machine) entries(t *lua.LTable) func(yield func(key, value lua.LValue) bool) {
+	return func(yield func(key, value lua.LValue) bool) {
+		for key, value := m.next(t, lua.LNil); key != lua.LNil && yield(key, value); {
+			key, value = m.next(t, key)
+		}
+	}
+}
+
+// survey returns how many entries a table has, and its highest key if all are positive integers, or else -1.
+func (m *machine) survey(t *lua.LTable) (count, highest int) {
+	for key := range m.entries(t) {
+		count++
+		if index := arrayIndex(key); index == 0 || highest < 0 {
+			highest = -1
+		} else {
+			highest = max(highest, index)
+		}
+	}
+	return count, highest
+}
