@@ -20,8 +20,10 @@ type loadLease struct {
 	// missed is the version that the loader's miss saw. Its fill cannot answer a
 	// miss that has seen a higher one.
 	missed stamp.Version
-	// failures counts the loaders that gave it up.
-	failures int
+	// failures counts the key's loaders that gave it up. A failed load is noted in the cache, which
+	// ends its lease, so the count outlasts that.
+	failures   int
+	lastFailed uint64
 }
 
 // termAfter returns the term of a lease that has been held for so long. The more a second load would
@@ -34,6 +36,9 @@ func termAfter(held stamp.Time) stamp.Time { return min(max(held, leaseTerm), 4*
 // after a clash there is one load at a time. No lease ends early, and the lowest of the regions
 // that clashed loads first. The others wait for its fill, in case it still has callers.
 func (s *reads) givesTurn(hash, loader uint64, missed stamp.Version, clash mvcc.Clash) bool {
+	if missed == mvcc.MissOfDecided { // no fill would be shown, so none is worth waiting for
+		return true
+	}
 	// Its load may be slower than the one that was timed. One term is for its last lease to
 	// lapse, and one for its fill's way here.
 	last := clash.Filled.Max()
@@ -70,9 +75,11 @@ func (ls *leases) put(hash uint64, l loadLease) {
 func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, clashed bool, now stamp.Time) bool {
 	l := ls.find(hash, now)
 	switch {
+	case l.failures >= maxFailures:
+		return true
 	case l.missed.Less(missed) && (!clashed || l.loader == 0):
-		l = loadLease{missed: missed}
-	case l.loader == loader || l.failures >= maxFailures:
+		l.missed = missed
+	case l.loader == loader:
 		return true
 	case l.loader != 0:
 		return false
@@ -90,17 +97,26 @@ func (ls *leases) renew(hash, loader uint64, now stamp.Time) {
 	}
 }
 
-// release ends the loader's lease, if it has one.
+// release counts a load that cached nothing, and ends its lease unless another loader has that by now.
 func (ls *leases) release(hash, loader uint64, now stamp.Time) {
-	if l := ls.find(hash, now); l.loader == loader {
-		ls.put(hash, loadLease{until: now + leaseTerm, missed: l.missed, failures: l.failures + 1})
+	l := ls.find(hash, now)
+	if l.lastFailed != loader {
+		l.lastFailed, l.failures = loader, l.failures+1
 	}
+	if l.loader == loader || l.loader == 0 {
+		l.loader, l.until = 0, now+leaseTerm
+	}
+	ls.put(hash, l)
 }
 
 // end frees a key's lease, whose miss has been answered with no higher version.
 func (ls *leases) end(hash uint64) {
-	delete(ls.newer, hash)
-	delete(ls.older, hash)
+	for _, some := range []map[uint64]loadLease{ls.newer, ls.older} {
+		if l, ok := some[hash]; ok {
+			l.loader = 0
+			some[hash] = l
+		}
+	}
 }
 
 // expire frees the leases that have lapsed, a term's at a time.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 func TestOnlyItsHolderRenewsALease(t *testing.T) {
@@ -49,5 +50,39 @@ func TestAWriteEndsALeaseAndAClashDoesNot(t *testing.T) {
 		if got := ls.acquire(key, waiter, stamp.Version{Time: 2}, clashed, start); got == clashed {
 			t.Errorf("with clashed %t, the waiter's turn is %t", clashed, got)
 		}
+	}
+}
+
+func TestNobodyWaitsAfterTwoFailuresThatWereNotedInTheCache(t *testing.T) {
+	const key, waiter = 7, 99
+	for _, raises := range []bool{false, true} {
+		var ls leases
+		missed := stamp.Version{Time: 2}
+		ls.acquire(key, 1, missed, false, start)
+		for loader := uint64(1); loader <= maxFailures; loader++ {
+			if ls.acquire(key, waiter, missed, false, start) {
+				t.Fatalf("a waiter loads beside loader %d", loader)
+			}
+			if raises {
+				missed = missed.Plus(1)
+			} else {
+				ls.end(key)
+			}
+			ls.acquire(key, loader+1, missed, false, start)
+			ls.release(key, loader, start)
+			ls.release(key, loader, start) // a copy
+		}
+		if !ls.acquire(key, waiter, missed, false, start) {
+			t.Errorf("with raises %t, callers still load one by one", raises)
+		}
+		if ls.acquire(key, 1, missed, false, start+leaseTerm); ls.acquire(key, waiter, missed, false, start+leaseTerm) {
+			t.Error("the failures are never forgotten")
+		}
+	}
+}
+
+func TestNobodyWaitsForAFillThatWouldNotBeShown(t *testing.T) {
+	if s := new(reads); !s.givesTurn(7, 1, mvcc.MissOfDecided, mvcc.Clash{}) || !s.givesTurn(7, 3, mvcc.MissOfDecided, mvcc.Clash{}) {
+		t.Error("a caller waits")
 	}
 }
