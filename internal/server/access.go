@@ -48,18 +48,20 @@ func readsAll(user *access.User, cmd *command, args [][]byte) error {
 	return nil
 }
 
-// exceptList keeps CLIENT LIST, which shows other connections, to the default user.
-func exceptList(user *access.User, cmd *command, args [][]byte) error {
-	if is(args[1], "LIST") {
-		return nobody(user, cmd, args)
+// except keeps a subcommand that shows or affects other connections to the default user.
+func except(subcommand string) rule {
+	return func(user *access.User, cmd *command, args [][]byte) error {
+		if is(args[1], subcommand) {
+			return nobody(user, cmd, args)
+		}
+		return nil
 	}
-	return nil
 }
 
 // authorizeQueued judges a transaction as it is run, since grants may have changed.
 func authorizeQueued(user *access.User, queue []queued) error {
 	for _, q := range queue {
-		if err := authorizeUse(user, keysOf(q.changes), q.verb == existsVerb, q.verb != existsVerb); err != nil {
+		if err := authorizeUse(user, keysOf(q.changes), q.verb.onlyReads(), !q.verb.onlyReads()); err != nil {
 			return err
 		}
 	}

@@ -2,18 +2,17 @@ package server
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// These read as Redis's do, because clients and their users look for the words.
 var (
-	errSyntax     = errors.New("ERR syntax error")
-	errNotInteger = errors.New("ERR value is not an integer or out of range")
+	errSyntax     = keycmd.ErrSyntax
+	errNotInteger = keycmd.ErrNotInteger
+	parseTTL      = keycmd.ParseTTL[[]byte]
 )
 
 // is reports whether arg is the keyword, in any case.
@@ -50,24 +49,4 @@ func ttlUnit(option []byte) stamp.Time {
 	return 0
 }
 
-func parseTTL(arg []byte, unit stamp.Time, command []byte) (stamp.Time, error) {
-	return parseTime(arg, unit, command, maxTTL, "over 1000 years")
-}
-
-// parseDeadline reads a time since 1970.
-func parseDeadline(arg []byte, unit stamp.Time, command []byte) (stamp.Time, error) {
-	return parseTime(arg, unit, command, keyspace.MaxDeadlineUnixMilli*stamp.Millisecond, "after the year 29999")
-}
-
-func parseTime(arg []byte, unit stamp.Time, command []byte, limit stamp.Time, beyond string) (stamp.Time, error) {
-	n, ok := resp.ParseInt(arg)
-	switch {
-	case !ok:
-		return 0, errNotInteger
-	case n <= 0:
-		return 0, fmt.Errorf("ERR invalid expire time in '%s' command", bytes.ToLower(command))
-	case stamp.Time(n) > limit/unit:
-		return 0, fmt.Errorf("ERR invalid expire time in '%s' command: it is %s", bytes.ToLower(command), beyond)
-	}
-	return stamp.Time(n) * unit, nil
-}
+const _, _ = maxTTL, maxPatternBytes

@@ -32,7 +32,7 @@ func TestBadAtomicWritesChangeNothing(t *testing.T) {
 		"WP.ATOMIC bad ID * SET k v":                  "-BADTOKEN",
 		"WP.ATOMIC new ID 5-0000000000000001 SET k v": "-BADID",
 		"MSET k v " + keyspace.ReservedPrefix + "a v": "-ERR keys that begin with",
-		"EXPIRE k 10 GT":                              "-ERR EXPIRE GT is not supported",
+		"EXPIRE k 10 GE":                              "-ERR Unsupported option GE",
 	} {
 		c.Expect(command, want)
 	}

@@ -41,13 +41,19 @@ func (c *conn) describe(name string) {
 		return
 	}
 	c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 10), name), int64(cmd.arity))
+	var flags []string
 	switch {
-	case cmd.flags&reads != 0:
-		c.out = resp.AppendSimple(c.version.AppendSet(c.out, 1), "readonly")
 	case cmd.flags&writes != 0:
-		c.out = resp.AppendSimple(c.version.AppendSet(c.out, 1), "write")
-	default:
-		c.out = c.version.AppendSet(c.out, 0)
+		flags = append(flags, "write")
+	case cmd.flags&reads != 0:
+		flags = append(flags, "readonly")
+	}
+	if cmd.flags&countsKeys != 0 {
+		flags = append(flags, "movablekeys")
+	}
+	c.out = c.version.AppendSet(c.out, len(flags))
+	for _, flag := range flags {
+		c.out = resp.AppendSimple(c.out, flag)
 	}
 	first := int64(min(1, cmd.lastKey*cmd.lastKey))
 	step := first
@@ -65,7 +71,7 @@ func (c *conn) commandKeys(args [][]byte) error {
 	switch {
 	case cmd == nil:
 		return errors.New("ERR Invalid command specified")
-	case cmd.lastKey == 0 && cmd.flags&namesKeys == 0:
+	case cmd.lastKey == 0 && cmd.flags&(namesKeys|countsKeys) == 0:
 		return errors.New("ERR The command has no key arguments")
 	case !cmd.takes(len(args)) || len(args) < 2:
 		return errors.New("ERR Invalid number of arguments specified for command")

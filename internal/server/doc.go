@@ -15,8 +15,9 @@
 //
 //	WP.* commands            causal, localread, atomic, fill, ticket, messageid, barrier, dump
 //	plain commands           plain, plaintoken, expire, multi, scan; held, heldreads and heldwrites for runs
+//	decisions, other types   onekey, helddecisions, decidedmulti, scripts
 //	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region
-//	to the host and back     backend, request, submit, deliver; timing counts them
+//	to the host and back     backend, request, form, submit, deliver; timing counts them
 //	who may do what          access, scopes
 //	arguments and errors     args, refusals, cutoff
 //	limits and overload      budget, input, large, overload, watch, workspace, maxclients, turns, tunables

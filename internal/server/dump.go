@@ -45,6 +45,7 @@ func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], t
 func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 	r := plain(gateway.Get, keys...)
 	r.ReadsThrough, r.OwnReplica = withHints, c.ownReplicas
+	r.form.style = asGet
 	err := checkKeys(keys)
 	if err == nil {
 		err = c.step(r)

@@ -1,89 +1,36 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
-	"math"
-	"slices"
+	"errors"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The commands that change the TTL of the value which they find.
 
-// lifetime is a TTL, or else a deadline. The zero lifetime has no end.
-type lifetime struct{ ttl, deadline stamp.Time }
-
-var lifetimeOver = lifetime{deadline: 1}
-
-// left returns the TTL that the lifetime comes to, which is negative if that is over.
-func (l lifetime) left(now stamp.Time) stamp.Time {
-	switch {
-	case l.deadline == 0:
-		return l.ttl
-	case l.deadline <= now:
-		return -1
+// parseExpire reads PERSIST, or EXPIRE or one of its kin. One with a condition gives errNotBlind.
+func parseExpire(args [][]byte) (keycmd.Lifetime, error) {
+	switch len(args) {
+	case 2:
+		return keycmd.Lifetime{}, nil
+	case 3:
+		return keycmd.ParseExpire(strings.ToLower(string(args[0])), args[2])
 	}
-	return l.deadline - now
-}
-
-func newLifetime(arg []byte, unit stamp.Time, absolute bool, command []byte) (l lifetime, err error) {
-	if absolute {
-		l.deadline, err = parseDeadline(arg, unit, command)
-	} else {
-		l.ttl, err = parseTTL(arg, unit, command)
-	}
-	return l, err
-}
-
-// parseLifetime reads the one option EX, PX, EXAT or PXAT, if there is any.
-func parseLifetime(command []byte, options [][]byte) (lifetime, error) {
-	if len(options) == 0 {
-		return lifetime{}, nil
-	}
-	option, absolute := bytes.CutSuffix(bytes.ToUpper(options[0]), []byte("AT"))
-	if ttlUnit(option) == 0 || len(options) != 2 {
-		return lifetime{}, errSyntax
-	}
-	return newLifetime(options[1], ttlUnit(option), absolute, command)
-}
-
-// parseExpire reads EXPIRE, one of its kin, or PERSIST.
-func parseExpire(args [][]byte) (lifetime, error) {
-	name := strings.ToUpper(string(args[0]))
-	switch {
-	case name == "PERSIST":
-		return lifetime{}, nil
-	case len(args) == 3:
-	case slices.Contains([]string{"NX", "XX", "GT", "LT"}, strings.ToUpper(string(args[3]))):
-		return lifetime{}, refusal(fmt.Sprintf("%s %s", name, bytes.ToUpper(args[3])), readsThenWrites)
-	default:
-		return lifetime{}, badOption(args[3])
-	}
-	unit := stamp.Second
-	if name[0] == 'P' {
-		unit = stamp.Millisecond
-	}
-	// As in Redis, a time is valid only if its milliseconds fit in 64 bits.
-	if n, ok := resp.ParseInt(args[2]); ok && n <= 0 && n >= math.MinInt64/int64(unit/stamp.Millisecond) {
-		return lifetimeOver, nil
-	}
-	return newLifetime(args[2], unit, strings.HasSuffix(name, "AT"), args[0])
+	return keycmd.Lifetime{}, errNotBlind
 }
 
 // retime gives a key's value a lifetime, and calls then with what it was before. A value
 // over maxValue is left out of that.
-func (c *plainSession) retime(key []byte, life lifetime, maxValue int, then func(*gateway.Result)) error {
-	if life.left(c.host.Now()) < 0 {
+func (c *plainSession) retime(key []byte, life keycmd.Lifetime, maxValue int, then func(*gateway.Result)) error {
+	if life.Left(c.host.Now()) < 0 {
 		return c.readAndDelete(key, maxValue, then)
 	}
 	r := plain(gateway.Expire, key)
-	r.TTL, r.Deadline, r.MaxValue = life.ttl, life.deadline, maxValue
+	r.TTL, r.Deadline, r.MaxValue = life.TTL, life.Deadline, maxValue
 	if err := checkKeys(r.Keys); err != nil {
 		return err
 	}
@@ -95,6 +42,9 @@ func (c *plainSession) retime(key []byte, life lifetime, maxValue int, then func
 // has no value is deleted too, since an earlier write or fill may be on its way.
 func (c *plainSession) readAndDelete(key []byte, maxValue int, then func(*gateway.Result)) error {
 	r, err := c.read([][]byte{key}, cmp.Or(maxValue, keyspace.MaxValueBytes))
+	if err == nil && maxValue == 0 && isCollection(r.Results[0].Found, r.Results[0].Type) {
+		return keycmd.ErrWrongType
+	}
 	if err == nil {
 		err = c.run(func(*request) {}, plain(gateway.Del, key))
 	}
@@ -105,9 +55,9 @@ func (c *plainSession) readAndDelete(key []byte, maxValue int, then func(*gatewa
 	return err
 }
 
-// changes returns the reply to giving the lifetime to a key as it was found.
-func (l lifetime) changes(found, expires bool) int64 {
-	if found && (expires || l != lifetime{}) {
+// retimed returns the reply to giving a lifetime to a key as it was found.
+func retimed(l keycmd.Lifetime, found, expires bool) int64 {
+	if found && (expires || l != keycmd.Lifetime{}) {
 		return 1
 	}
 	return 0
@@ -115,7 +65,10 @@ func (l lifetime) changes(found, expires bool) int64 {
 
 func (c *plainSession) expire(args [][]byte) error {
 	life, err := parseExpire(args)
-	if err != nil {
+	switch {
+	case errors.Is(err, errNotBlind), life.TTL != 0 && c.held.decides(args[1]):
+		return c.decideKey(args)
+	case err != nil:
 		return err
 	}
 	return c.holdWrite(queued{verb: expireVerb, changes: changesNaming(args[1:2]), life: life})
@@ -130,7 +83,7 @@ func (c *plainSession) getEx(args [][]byte) error {
 	case len(options) == 1 && is(options[0], "PERSIST"):
 		options = nil
 	}
-	life, err := parseLifetime(args[0], options)
+	life, err := keycmd.ParseLifetime("getex", options)
 	if err != nil {
 		return err
 	}
@@ -145,5 +98,5 @@ func (c *plainSession) getEx(args [][]byte) error {
 		return err
 	}
 	defer c.release(bytes)
-	return c.retime(args[1], life, 0, func(r *gateway.Result) { c.out = appendValues(c.out, c.version, []gateway.Result{*r}) })
+	return c.retime(args[1], life, 0, func(r *gateway.Result) { c.out = form{style: asGet}.append(c.out, c.version, r) })
 }

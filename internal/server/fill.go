@@ -8,6 +8,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -96,7 +97,7 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 		rest = rest[1:]
 	}
 	if len(rest) > 1 && is(rest[0], "PXAT") {
-		r.Deadline, err = parseDeadline(rest[1], stamp.Millisecond, args[0])
+		r.Deadline, err = keycmd.ParseDeadline(rest[1], stamp.Millisecond, args[0])
 		if err != nil {
 			return err
 		}

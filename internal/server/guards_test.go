@@ -188,15 +188,6 @@ func TestASmallNodeTakesFewerClients(t *testing.T) {
 	}
 }
 
-func TestDjangoRedisIsGivenNoCauseToEmulateAnIncrement(t *testing.T) {
-	c := startBare(t, 1).dial()
-	for script, want := range map[string]string{"\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n": "-LOADING django-redis", "return 1": "-ERR EVAL is not supported"} {
-		if got := resptest.Text(c.Do("EVAL", script, "1", "seats", "-1")); !strings.HasPrefix(got, want) {
-			t.Errorf("got %s; want %s", got, want)
-		}
-	}
-}
-
 func TestAUserLearnsNothingOfKeysThatItMayNotRead(t *testing.T) {
 	r := start(t)
 	c := r.dial()

@@ -61,7 +61,7 @@ func (c *conn) quit([][]byte) error {
 
 func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
-	c.multi, c.order.wroteUpTo, c.ownReplicas = nil, 0, false
+	c.multi, c.watched, c.order.wroteUpTo, c.ownReplicas = nil, nil, 0, false
 	c.logOut()
 	c.relist()
 	c.out = resp.AppendSimple(c.out, "RESET")
@@ -186,6 +186,7 @@ func (c *conn) client(args [][]byte) error {
 	case is(sub, "TRACKING") && (n == 1 && is(args[2], "OFF") || n == 2 && is(args[2], "ON") && is(args[3], "OPTIN")):
 		return c.ok(nil)
 	case is(sub, "TRACKING"), is(sub, "CACHING"):
+		c.cachesReads = true
 		return refusal("client-side caching", noTracking)
 	default:
 		return unknownSubcommand(args)

@@ -8,7 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
-// held is a run of pipelined plain reads, or of such writes, that has not started yet.
+// held is a run of pipelined plain reads, writes or decisions that has not started yet.
 // All of it has arrived, so one round between replicas tells each command what
 // was acknowledged before it began.
 type held struct {
@@ -16,16 +16,19 @@ type held struct {
 	// commands has what each is counted as, and ends where its keys end.
 	commands []*command
 	ends     []int
-	// One of these has an element for each command, and the other is empty.
-	reads  []heldRead
-	writes []queued
-	// bytes is the size of the writes' keys and values.
+	// One of these has an element for each command, and the others are empty.
+	reads     []heldRead
+	writes    []queued
+	decisions [][]byte
+	// bytes is the size of the writes' keys and values, or of the decisions.
 	bytes int
 }
 
 // heldRead says how a read is answered. The zero heldRead is a GET.
 type heldRead struct {
 	array bool
+	// command, if set, is run on the one value.
+	command []byte
 	// describe, if set, answers from all that the keys hold but their values.
 	describe func([]gateway.Result)
 }
@@ -52,7 +55,7 @@ func (c *plainSession) holdRead(keys [][]byte, read heldRead) error {
 		return err
 	}
 	h := &c.held
-	if len(h.writes) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+	if len(h.writes)+len(h.decisions) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
 	c.hold(keys)
@@ -71,18 +74,21 @@ func (c *plainSession) runHeld() {
 		return
 	case len(h.writes) > 0:
 		c.runWrites()
-	case slices.ContainsFunc(h.reads, func(r heldRead) bool { return r.array || !r.needsValues() }):
+	case len(h.decisions) > 0:
+		c.runDecisions()
+		c.countRun()
+	case slices.ContainsFunc(h.reads, func(r heldRead) bool { return r.array || r.command != nil || !r.needsValues() }):
 		c.runMixedReads()
-		c.countReads()
+		c.countRun()
 	default:
 		c.runReads(h.keys)
-		c.countReads()
+		c.countRun()
 	}
-	*h = held{keys: emptied(h.keys), commands: h.commands[:0], ends: h.ends[:0], reads: emptied(h.reads), writes: emptied(h.writes)}
+	*h = held{keys: emptied(h.keys), commands: h.commands[:0], ends: h.ends[:0], reads: emptied(h.reads), writes: emptied(h.writes), decisions: emptied(h.decisions)}
 }
 
-// countReads counts a run that has ended. Like commands in a row share an entry in the slow log.
-func (c *plainSession) countReads() {
+// countRun counts a run that has ended. Like commands in a row share an entry in the slow log.
+func (c *plainSession) countRun() {
 	h, took := &c.held, c.lap()
 	for i, next := 0, 0; i < len(h.commands); i = next {
 		for next < len(h.commands) && h.commands[next] == h.commands[i] {
@@ -111,6 +117,7 @@ func (c *plainSession) runReads(keys [][]byte) {
 		c.runStretches(keys, r.Results)
 		return
 	default:
+		r.form.style = asGet
 		err = c.replyWithValues(r, func(dst []byte, _ []gateway.Result) []byte { return dst })
 	}
 	for i := 0; err != nil && i < len(keys); i++ {

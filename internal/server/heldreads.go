@@ -26,7 +26,7 @@ func (c *plainSession) runMixedReads() {
 	for i, read := range h.reads {
 		switch first, end := h.span(i); {
 		case together:
-			c.answerRead(read, r.Results[first:end])
+			c.answerRead(read, h.keys[first], r.Results[first:end])
 		case refused, unanswered != nil && slices.Contains(unanswered[first:end], true):
 			c.fail(err.Error())
 		default:
@@ -39,14 +39,16 @@ func (c *plainSession) runMixedReads() {
 	}
 }
 
-func (c *plainSession) answerRead(read heldRead, results []gateway.Result) {
+func (c *plainSession) answerRead(read heldRead, key []byte, results []gateway.Result) {
 	switch {
 	case !read.needsValues():
 		read.describe(results)
+	case read.command != nil:
+		c.out = outcomeOf(key, read.command, c.host.Now()).appendAll(c.out, c.version, results)
 	case read.array:
-		c.out = appendValues(resp.AppendArray(c.out, len(results)), c.version, results)
+		c.out = form{style: asMGet}.appendAll(resp.AppendArray(c.out, len(results)), c.version, results)
 	default:
-		c.out = appendValues(c.out, c.version, results)
+		c.out = form{style: asGet}.appendAll(c.out, c.version, results)
 	}
 }
 
@@ -55,6 +57,13 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 	case !read.needsValues():
 		if err := c.inspect(keys, read.describe); err != nil {
 			c.fail(err.Error())
+		}
+	case read.command != nil:
+		if err := c.withValues(keys, func(r []gateway.Result) { c.answerRead(read, keys[0], r) }); err != nil {
+			c.fail(err.Error())
+		}
+		if len(c.out) > smallBytes {
+			c.submit()
 		}
 	case read.array:
 		c.runSnapshot(keys)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -22,7 +23,7 @@ func (c *plainSession) holdWrite(q queued) error {
 	}
 	h, size := &c.held, q.size()
 	full := h.goesTogether() && h.bytes+size > maxTogetherBytes
-	if full || len(h.reads) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+	if full || len(h.reads)+len(h.decisions) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
 	alone := q.verb == expireVerb && (len(h.keys) == 0 || !bytes.Equal(h.keys[len(h.keys)-1], keys[0]))
@@ -101,7 +102,7 @@ func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 	key := q.changes[0].Key
 	switch {
 	case q.verb == expireVerb:
-		err = c.retime(key, q.life, 1, func(r *gateway.Result) { count = q.life.changes(r.Found, r.Expires != 0) })
+		err = c.retime(key, q.life, 1, func(r *gateway.Result) { count = retimed(q.life, r.Found, r.Expires != 0) })
 	case q.verb == delVerb:
 		err = c.run(func(r *request) { count += countFound(r.Results) }, deletesOf(keysOf(q.changes))...)
 	case len(q.changes) > 1:
@@ -118,11 +119,11 @@ func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 }
 
 // left is the lifetime's left, which asks the node for the time only if it must.
-func (c *plainSession) left(life lifetime) stamp.Time {
-	if life.deadline == 0 {
-		return life.ttl
+func (c *plainSession) left(life keycmd.Lifetime) stamp.Time {
+	if life.Deadline == 0 {
+		return life.TTL
 	}
-	return life.left(c.host.Now())
+	return life.Left(c.host.Now())
 }
 
 // deletesOf returns a request for each different key, or else for one that is sure to be

@@ -15,6 +15,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/glob"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/version"
 	"github.com/waypoint-cache/waypoint/internal/transport/relay"
@@ -132,7 +133,7 @@ func (c *conn) config(args [][]byte) error {
 	}
 	var fields []any
 	for _, pattern := range args[2:] {
-		matches, err := compileGlob(bytes.ToLower(pattern))
+		matches, err := glob.Compile(bytes.ToLower(pattern))
 		if err != nil {
 			return err
 		}

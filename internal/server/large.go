@@ -61,10 +61,10 @@ func (b *body) write(p []byte) {
 	}
 }
 
-func (b *body) writeValue(v resp.Version, r *gateway.Result) {
+func (b *body) writeValue(f form, v resp.Version, r *gateway.Result) {
 	var scratch [framingBytes]byte
-	if !r.Found {
-		b.write(v.AppendNull(scratch[:0]))
+	if !f.givesValue(r) {
+		b.write(f.append(nil, v, r))
 		return
 	}
 	b.write(resp.AppendBulkHeader(scratch[:0], len(r.Value)))
@@ -156,14 +156,14 @@ func (c *pipeline) fetchAll(r *request, b *body) error {
 			return err
 		}
 		for fetched := piece.Results; first < end; first++ {
-			result := &r.Results[first]
+			result := r.Results[first]
 			if result.Withheld > 0 {
 				if !fetched[0].Found || fetched[0].Version != result.Version {
 					return errReplaced
 				}
-				result, fetched = &fetched[0], fetched[1:]
+				result.Value, fetched = fetched[0].Value, fetched[1:]
 			}
-			b.writeValue(r.version, result)
+			b.writeValue(r.form, r.version, &result)
 		}
 	}
 	return nil

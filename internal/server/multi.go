@@ -9,6 +9,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -17,10 +18,13 @@ import (
 // multi is an open transaction. Its sets and deletes become one atomic write, and so do
 // its expiries. That of a key which it does not write repeats the key's value. If one atomic
 // write cannot take those values or their scopes, the transaction is refused.
-// A transaction of nothing but EXISTS is one snapshot.
+// A transaction that only reads is one snapshot. Any other must be a decision, and so keep to one key.
 type multi struct {
 	queue       []queued
 	keys, bytes int
+	// decides says that it must run as oneKey has it.
+	decides bool
+	oneKey  oneKey
 	// spoilt says that a command was refused, so that EXEC must do nothing.
 	spoilt bool
 }
@@ -31,15 +35,15 @@ func (m *multi) held() int {
 	if m == nil || m.bytes+m.keys*bytesPerKey <= trivialBytes {
 		return 0
 	}
-	return m.bytes + m.keys*bytesPerKey
+	return m.bytes + m.oneKey.bytes + m.keys*bytesPerKey
 }
 
 // queued is a command of a run of writes, or of a transaction. There it owns its bytes.
 type queued struct {
 	verb verb
-	// changes has its keys, and for a set their values.
+	// changes has its keys, and for a set their values. In place of a value, a read has its encoded command.
 	changes []gateway.Change
-	life    lifetime
+	life    keycmd.Lifetime
 }
 
 type verb uint8
@@ -49,7 +53,11 @@ const (
 	delVerb
 	expireVerb
 	existsVerb
+	readVerb
+	decideVerb
 )
+
+func (v verb) onlyReads() bool { return v == existsVerb || v == readVerb }
 
 var (
 	errNestedMulti   = errors.New("ERR MULTI calls can not be nested")
@@ -57,7 +65,6 @@ var (
 	errLongMulti     = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
 	errLargeExpiries = fmt.Errorf("ERR with the values whose TTLs it changes, this transaction is over the limit of %d bytes; "+
 		"nothing was written, so split it, or send it as a pipeline without MULTI", keyspace.MaxValueBytes)
-	errMixedMulti = refusal("EXISTS with writes in one MULTI", readsThenWrites)
 )
 
 func (c *plainSession) openMulti([][]byte) error {
@@ -65,6 +72,9 @@ func (c *plainSession) openMulti([][]byte) error {
 		return errNestedMulti
 	}
 	c.multi, c.out = new(multi), resp.AppendOK(c.out)
+	if w := c.watched; w != nil {
+		c.multi.decides, c.multi.oneKey = true, oneKey{key: w.key, obstacle: w.failure}
+	}
 	return nil
 }
 
@@ -72,17 +82,14 @@ func (c *plainSession) discard([][]byte) error {
 	if c.multi == nil {
 		return errors.New("ERR DISCARD without MULTI")
 	}
-	c.multi, c.out = nil, resp.AppendOK(c.out)
+	c.multi, c.watched, c.out = nil, nil, resp.AppendOK(c.out)
 	return nil
 }
 
 // enqueue takes a command in place of its handler, while a transaction is open.
 func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
-	if cmd.queue == nil {
-		return refusal(strings.ToUpper(cmd.name)+" inside MULTI", onlyBlindWrites)
-	}
 	m := c.multi
-	q, err := cmd.queue(args)
+	q, err := cmd.queued(args)
 	if err != nil {
 		return err
 	}
@@ -94,14 +101,37 @@ func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 		}
 		change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
 	}
-	if len(m.queue) > 0 && (q.verb == existsVerb) != (m.queue[0].verb == existsVerb) {
-		return errMixedMulti
-	}
 	if err := checkKeys(keysOf(q.changes)); err != nil {
 		return err
 	}
+	m.oneKey.add(q.changes[0].Key, func() ([]byte, error) { return c.server.encodeAny(args) })
+	m.decides = m.decides || q.verb == decideVerb || len(m.queue) > 0 && q.verb.onlyReads() != m.queue[0].verb.onlyReads()
+	if m.decides && m.oneKey.obstacle != nil {
+		return m.oneKey.obstacle
+	}
 	m.queue, c.out = append(m.queue, q), resp.AppendSimple(c.out, "QUEUED")
 	return nil
+}
+
+// queued reads the command inside MULTI.
+func (cmd *command) queued(args [][]byte) (queued, error) {
+	if cmd.queue != nil {
+		if q, err := cmd.queue(args); !errors.Is(err, errNotBlind) {
+			return q, err
+		}
+	}
+	if cmd.flags&countsKeys != 0 && len(cmd.keys(args)) > 0 {
+		return queueKeys(decideVerb, cmd.keys(args)), nil
+	}
+	if keycmd.Find(args[0]) == nil {
+		return queued{}, refusal(strings.ToUpper(cmd.name)+" inside MULTI", onlyKeyCommands)
+	}
+	encoded, err := encodePlain(args)
+	q := queued{verb: readVerb, changes: []gateway.Change{{Key: args[1], Value: encoded}}}
+	if keycmd.Writes(encoded) {
+		q.verb = decideVerb
+	}
+	return q, err
 }
 
 func changesNaming(keys [][]byte) []gateway.Change {
@@ -120,7 +150,7 @@ func queueSet(args [][]byte) (queued, error) {
 func queueSetWithTTL(unit stamp.Time) func(args [][]byte) (queued, error) {
 	return func(args [][]byte) (queued, error) {
 		ttl, err := parseTTL(args[2], unit, args[0])
-		return queued{setVerb, []gateway.Change{{Key: args[1], Value: args[3]}}, lifetime{ttl: ttl}}, err
+		return queued{setVerb, []gateway.Change{{Key: args[1], Value: args[3]}}, keycmd.Lifetime{TTL: ttl}}, err
 	}
 }
 
@@ -147,21 +177,25 @@ func queueKeys(v verb, keys [][]byte) queued {
 }
 
 func (c *plainSession) exec([][]byte) error {
-	m := c.multi
-	c.multi = nil
-	switch {
-	case m == nil:
+	m, w := c.multi, c.watched
+	if m == nil {
 		return errors.New("ERR EXEC without MULTI")
-	case m.spoilt:
+	}
+	c.multi, c.watched = nil, nil
+	err := authorizeQueued(c.user.Load(), m.queue)
+	switch {
+	case m.spoilt, w != nil && w.failure != nil:
 		return errAborted
-	}
-	if err := authorizeQueued(c.user.Load(), m.queue); err != nil {
+	case err != nil:
 		return err
+	case m.decides:
+		err = c.execDecision(&m.oneKey, w)
+	case len(m.queue) > 0 && m.queue[0].verb.onlyReads():
+		return c.execReads(m.queue)
+	default:
+		err = c.execWrites(m.queue)
 	}
-	if len(m.queue) > 0 && m.queue[0].verb == existsVerb {
-		return c.execExists(m.queue)
-	}
-	if err := c.execWrites(m.queue); err != nil {
+	if err != nil {
 		return c.plainWriteFailure(err)
 	}
 	return nil
@@ -189,7 +223,7 @@ func (c *plainSession) execWrites(queue []queued) error {
 func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	// An expiry of a key that is written afterwards leaves nothing but its reply.
 	var keys [][]byte
-	lives := map[string]lifetime{}
+	lives := map[string]keycmd.Lifetime{}
 	for _, i := range plan.expiries {
 		q := &queue[i]
 		if key := q.changes[0].Key; !plan.has(key) {
@@ -211,7 +245,7 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 		}
 		for i, key := range keys {
 			life := lives[string(key)]
-			if change, changes := found[i].Retimed(key, life.ttl, life.deadline); changes {
+			if change, changes := found[i].Retimed(key, life.TTL, life.Deadline); changes {
 				plan.changes = append(plan.changes, change)
 			}
 		}
@@ -258,15 +292,26 @@ func (c *plainSession) answerWrite(q *queued, count int64, err error) {
 	}
 }
 
-func (c *plainSession) execExists(queue []queued) error {
+func (c *plainSession) execReads(queue []queued) error {
 	var keys [][]byte
+	read := c.inspect
 	for _, q := range queue {
-		keys = slices.Concat(keys, keysOf(q.changes))
+		if keys = append(keys, keysOf(q.changes)...); q.verb == readVerb {
+			if c.cachesReads {
+				return refusal("client-side caching", noTracking)
+			}
+			read = c.withValues
+		}
 	}
-	return c.inspect(keys, func(results []gateway.Result) {
+	return read(keys, func(results []gateway.Result) {
 		c.out = resp.AppendArray(c.out, len(queue))
 		for _, q := range queue {
-			c.out, results = resp.AppendInt(c.out, countFound(results[:len(q.changes)])), results[len(q.changes):]
+			if own := results[:len(q.changes)]; q.verb == readVerb {
+				c.answerRead(heldRead{command: q.changes[0].Value}, q.changes[0].Key, own)
+			} else {
+				c.out = resp.AppendInt(c.out, countFound(own))
+			}
+			results = results[len(q.changes):]
 		}
 	})
 }
@@ -293,7 +338,7 @@ func planWrites(queue []queued, now stamp.Time) *writePlan {
 		p.index, p.expiring = make(map[string]int, len(queue)), map[string]bool{}
 	}
 	for i, q := range queue {
-		if q.verb == expireVerb && q.life.left(now) < 0 {
+		if q.verb == expireVerb && q.life.Left(now) < 0 {
 			q.verb = delVerb
 		}
 		if q.verb == expireVerb && !p.has(q.changes[0].Key) {
@@ -312,7 +357,7 @@ func (p *writePlan) pretend(i int, q *queued, stored *gateway.Result) {
 	if !pretended {
 		expires = stored.Expires != 0
 	}
-	p.counts[i], p.expiring[key] = q.life.changes(stored.Found, expires), q.life != lifetime{}
+	p.counts[i], p.expiring[key] = retimed(q.life, stored.Found, expires), q.life != keycmd.Lifetime{}
 }
 
 func (p *writePlan) has(key []byte) bool {
@@ -327,13 +372,13 @@ func (p *writePlan) add(i int, q *queued, now stamp.Time) {
 		switch {
 		case q.verb == expireVerb:
 			change = p.changes[last]
-			p.counts[i] = q.life.changes(!change.Delete, change.TTL != 0)
+			p.counts[i] = retimed(q.life, !change.Delete, change.TTL != 0)
 		case q.verb == delVerb && !written:
 			p.firstDeletes = append(p.firstDeletes, struct{ command, change int }{i, len(p.changes)})
 		case q.verb == delVerb && !p.changes[last].Delete:
 			p.counts[i]++
 		}
-		change.TTL = q.life.left(now)
+		change.TTL = q.life.Left(now)
 		if change.Delete || change.TTL < 0 || q.verb == delVerb {
 			change = gateway.Change{Key: change.Key, Delete: true}
 		}

@@ -44,7 +44,7 @@ func (cmd *command) writesPlainly() bool {
 
 // lacksID reports whether r is a write that would be another if it were sent again.
 func (r *request) lacksID() bool {
-	return slices.Contains([]gateway.Kind{gateway.Set, gateway.Del, gateway.Atomic, gateway.Expire}, r.Kind) && r.ID == stamp.Version{}
+	return slices.Contains([]gateway.Kind{gateway.Set, gateway.Del, gateway.Atomic, gateway.Expire, gateway.Decide}, r.Kind) && r.ID == stamp.Version{}
 }
 
 // mayStand reports whether r, which has ended, is such a write and may take effect.

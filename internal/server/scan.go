@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/glob"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
@@ -24,7 +24,8 @@ type listing struct {
 	cursor        uint64
 	matches       func(key []byte) bool
 	seen, matched int
-	text          []byte // the matches as RESP
+	only          *keycmd.Type // nil for any
+	text          []byte       // the matches as RESP
 	// most is about how long text may grow, and reserved what it has of the budget for replies.
 	most, reserved int
 }
@@ -49,7 +50,7 @@ func (c *plainSession) list(l *listing) error {
 		for i := range r.Results {
 			switch key := r.Results[i].Value; {
 			case !readable.Cover(key) || l.matches != nil && !l.matches(key):
-			case r.Results[i].Found:
+			case r.Results[i].Found && l.only == nil:
 				l.add(key)
 			default:
 				marked = append(marked, bytes.Clone(key))
@@ -62,7 +63,7 @@ func (c *plainSession) list(l *listing) error {
 	return c.listIfFound(l, marked)
 }
 
-// listIfFound reads keys that have atomic writes open, and lists those with values.
+// listIfFound reads keys whose types matter, or that have atomic writes open, and lists those with fit values.
 func (c *plainSession) listIfFound(l *listing, marked [][]byte) error {
 	for keys := range slices.Chunk(marked, maxHeldKeys) {
 		r := plain(gateway.Get, keys...)
@@ -71,7 +72,7 @@ func (c *plainSession) listIfFound(l *listing, marked [][]byte) error {
 			return err
 		}
 		for i, key := range keys {
-			if r.Results[i].Found {
+			if state := stateOf(&r.Results[i]); state.Found && (l.only == nil || *l.only == state.Type) {
 				l.add(key)
 			}
 		}
@@ -104,7 +105,8 @@ func (c *plainSession) scan(args [][]byte) (err error) {
 				return err
 			}
 		case is(rest[0], "TYPE"):
-			wanted = is(rest[1], "string")
+			l.only = new(keycmd.Type)
+			*l.only, wanted = keycmd.ParseType(rest[1])
 		case !is(rest[0], "COUNT"):
 			return errSyntax
 		default:
@@ -116,7 +118,7 @@ func (c *plainSession) scan(args [][]byte) (err error) {
 		}
 	}
 	if !wanted {
-		l.cursor = 0 // every key is a string
+		l.cursor = 0 // no key has that type
 	}
 	for steps, shard := 1, gateway.ScanShard(l.cursor); wanted; steps++ {
 		if err := c.list(&l); err != nil {
@@ -133,14 +135,14 @@ func (c *plainSession) scan(args [][]byte) (err error) {
 }
 
 func (c *plainSession) keys(args [][]byte) error {
-	glob, err := c.matcher(args[1])
+	matches, err := c.matcher(args[1])
 	if err != nil {
 		return err
 	}
 	// A scan may meet a key twice.
 	listed := map[string]bool{}
 	l := listing{most: maxListedBytes, matches: func(key []byte) bool {
-		first := !listed[string(key)] && glob(key)
+		first := !listed[string(key)] && matches(key)
 		if first {
 			listed[string(key)] = true
 		}
@@ -159,73 +161,9 @@ func (c *plainSession) keys(args [][]byte) error {
 	return nil
 }
 
-func (c *plainSession) matcher(glob []byte) (func(key []byte) bool, error) {
-	if err := c.checkListable(glob); err != nil {
+func (c *plainSession) matcher(pattern []byte) (func(key []byte) bool, error) {
+	if err := c.checkListable(pattern); err != nil {
 		return nil, err
 	}
-	return compileGlob(glob)
-}
-
-// compileGlob turns a Redis pattern into a regular expression, which takes
-// linear time whatever the pattern. Globs match bytes and expressions match
-// runes, so each byte stands as the rune of its value.
-func compileGlob(glob []byte) (func(key []byte) bool, error) {
-	if len(glob) > maxPatternBytes {
-		return nil, fmt.Errorf("ERR the pattern is over the limit of %d bytes", maxPatternBytes)
-	}
-	if string(glob) == "*" {
-		return func([]byte) bool { return true }, nil
-	}
-	var expr strings.Builder
-	for len(glob) > 0 {
-		b := glob[0]
-		glob = glob[1:]
-		switch {
-		case b == '*':
-			expr.WriteString(".*")
-		case b == '?':
-			expr.WriteByte('.')
-		case b == '[':
-			glob = writeClass(&expr, glob)
-		case b == '\\' && len(glob) > 0:
-			b, glob = glob[0], glob[1:]
-			fallthrough
-		default:
-			fmt.Fprintf(&expr, `\x%02x`, b)
-		}
-	}
-	re, err := regexp.Compile(`(?s)^` + expr.String() + `$`)
-	if err != nil {
-		return nil, fmt.Errorf("ERR the pattern is too complex: %w", err)
-	}
-	var runes []byte
-	return func(key []byte) bool {
-		runes = runes[:0]
-		for _, b := range key {
-			runes = append(runes, string(rune(b))...)
-		}
-		return re.Match(runes)
-	}, nil
-}
-
-// writeClass translates what follows a '[', and returns what follows its ']'.
-func writeClass(expr *strings.Builder, glob []byte) []byte {
-	expr.WriteByte('[')
-	if len(glob) > 0 && glob[0] == '^' {
-		expr.WriteByte('^')
-		glob = glob[1:]
-	}
-	expr.WriteString(`\x{100}`) // matches no byte, and keeps an empty class legal
-	for len(glob) > 0 && glob[0] != ']' {
-		low, high, width := glob[0], glob[0], 1
-		if low == '\\' && len(glob) > 1 {
-			low, high, width = glob[1], glob[1], 2
-		} else if len(glob) > 2 && glob[1] == '-' {
-			low, high, width = min(low, glob[2]), max(low, glob[2]), 3
-		}
-		fmt.Fprintf(expr, `\x%02x-\x%02x`, low, high)
-		glob = glob[width:]
-	}
-	expr.WriteByte(']')
-	return glob[min(1, len(glob)):]
+	return glob.Compile(pattern)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
+	"github.com/waypoint-cache/waypoint/internal/protocol/script"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/shared/threads"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -37,6 +38,7 @@ type Server struct {
 	attached chan struct{}     // closed once host is set
 	unread   replies
 	unparsed halfSent
+	scripts  script.Library
 	slow     slowLog
 	gate     overload.Gate
 	turns    turns

@@ -117,8 +117,8 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"WP.SET k v new ID 12-0000000000000000":      "-BADID the ID is too old; server time ",
 		"GET " + strings.Repeat("k", 4097):           "-ERR a key of 4097 bytes is over the limit",
 		"MGET" + strings.Repeat(" k", 4097):          "-ERR 4097 keys are over the limit",
-		"SET k v NX":                                 "-ERR SET NX is not supported: it reads and writes",
-		"INCR k":                                     "-ERR INCR is not supported: it reads and writes",
+		"SET k v NX XX":                              "-ERR syntax error",
+		"RENAME j k":                                 "-ERR RENAME is not supported: it reads one key and writes",
 		"CLIENT TRACKING ON":                         "-ERR client-side caching is not supported",
 		"no\r\n+OK":                                  `-ERR unknown command 'no\r\n+OK'`,
 	} {
@@ -339,8 +339,8 @@ func TestStartingNodeAndFullNodeSaySo(t *testing.T) {
 
 func TestRefusedTransactionRunsNothing(t *testing.T) {
 	c := start(t).dial()
-	c.Send("MULTI\nSET k v\nGET k\nINCR k\nEXEC\n")
-	for _, want := range []string{"+OK", "+QUEUED", "-ERR GET inside MULTI is not supported", "-ERR INCR is not supported", "-EXECABORT"} {
+	c.Send("MULTI\nSET k v\nSCAN 0\nRENAME k j\nEXEC\n")
+	for _, want := range []string{"+OK", "+QUEUED", "-ERR SCAN inside MULTI is not supported", "-ERR RENAME is not supported", "-EXECABORT"} {
 		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, want) {
 			t.Errorf("got %q; want %q", got, want)
 		}

@@ -16,7 +16,8 @@ const (
 	codeReadOnlyScript
 )
 
-var errLargeCommand = fmt.Errorf("ERR the arguments are too large: this command's value is limited to %d bytes", MaxValueBytes)
+// ErrLargeCommand refuses one of over MaxCommandBytes.
+var ErrLargeCommand = fmt.Errorf("ERR the arguments are too large: this command's value is limited to %d bytes", MaxValueBytes)
 
 // Encode appends a command, whose arguments omit the key. It checks their number and size.
 // What they say is checked when it runs. An error's text is fit for a reply.
@@ -40,7 +41,7 @@ func (s *Spec) Encode(dst []byte, args [][]byte) ([]byte, error) {
 func appendArgs(dst []byte, start int, args [][]byte) ([]byte, error) {
 	for _, arg := range args {
 		if len(dst)-start+binary.MaxVarintLen32+len(arg) > MaxCommandBytes {
-			return dst[:start], errLargeCommand
+			return dst[:start], ErrLargeCommand
 		}
 		dst = appendItem(dst, arg)
 	}

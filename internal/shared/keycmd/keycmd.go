@@ -119,7 +119,11 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 		s = State{}
 	}
 	r.call, r.state, r.changed, r.out, r.work, r.broken = call, s, false, dst, 0, nil
-	r.runEncoded(call.Command)
+	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
+		r.transaction(call.Command[1:])
+	} else {
+		r.runOne(call.Command)
+	}
 	if len(r.out)-len(dst) > MaxReplyBytes {
 		r.broken = errLargeReply
 	}
@@ -134,22 +138,12 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 // Work estimates how many nanoseconds the last Run took.
 func (r *Runner) Work() int { return r.work }
 
-func (r *Runner) runEncoded(command []byte) {
-	if len(command) == 0 {
-		r.broken = errDamaged
+// runOne runs a script, or a command of the table.
+func (r *Runner) runOne(command []byte) {
+	if len(command) > 0 && (command[0] == codeScript || command[0] == codeReadOnlyScript) {
+		r.script(command[1:], command[0] == codeReadOnlyScript)
 		return
 	}
-	switch command[0] {
-	case codeTransaction:
-		r.transaction(command[1:])
-	case codeScript, codeReadOnlyScript:
-		r.script(command[1:], command[0] == codeReadOnlyScript)
-	default:
-		r.runSingle(command)
-	}
-}
-
-func (r *Runner) runSingle(command []byte) {
 	spec, args := decode(command, r.words[:0])
 	if spec == nil {
 		r.broken = errDamaged

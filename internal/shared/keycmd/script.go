@@ -28,7 +28,7 @@ type Script struct {
 }
 
 // ErrSeveralKeys refuses a script or transaction that would have to decide on more than one key.
-var ErrSeveralKeys = errors.New("ERR a script, or a transaction that reads, may use only one key, which a script must declare: keys are decided apart, so keep what changes together in one hash; nothing was changed")
+var ErrSeveralKeys = errors.New("ERR a script, a WATCH, or whatever reads and writes in one step may use only one key, which a script must declare; keep what changes together in one hash; nothing was changed")
 
 // EncodeScript appends a command that runs a script. In a Call with a nil Key, it has no key.
 func EncodeScript(dst, source []byte, args [][]byte, readOnly bool) ([]byte, error) {

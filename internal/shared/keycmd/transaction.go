@@ -17,6 +17,6 @@ func (r *Runner) transaction(body []byte) {
 		if r.broken != nil || len(r.out)-start > MaxReplyBytes {
 			return
 		}
-		r.runSingle(command)
+		r.runOne(command)
 	}
 }

@@ -20,12 +20,13 @@ def check(client: "redis.Redis | redis.cluster.RedisCluster", prefix: str) -> No
     hold = f"{prefix}:hold"  # a new session's write would be concurrent with a plain one
     token = client.execute_command("WP.SET", hold, "held", "new", "ID", "*")
     assert client.execute_command("WP.GET", hold, token)[1] == b"held"
+    assert client.incr(f"{prefix}:count") == 1
     try:
         client.incr(keys[2])
     except redis.ResponseError as error:
-        assert "not supported" in str(error)
+        assert "not an integer" in str(error)
     else:
-        raise AssertionError("INCR was accepted")
+        raise AssertionError("INCR took a word")
 
 
 logging.disable()  # the cluster client logs every error reply
