@@ -85,6 +85,7 @@ Each entry records one decision, with the problem, the options with their number
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
 | [a-store-in-shared-memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | built, and not yet used by nodes |
 | [one-record-and-one-merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
+| [a-ttl-change-beside-a-fill](a-ttl-change-beside-a-fill.md) | an `EXPIRE` that a fill undid, and one that cancelled a fill | current |
 | [a-ttl-change-that-finds-nothing](a-ttl-change-that-finds-nothing.md) | an `EXPIRE` of an evicted key, and a late extension | current |
 | [eviction](eviction.md) | what to evict | current, but [its tombstone loses to the value](evictions-that-travelled.md) |
 | [using-the-machine](using-the-machine.md) | the default memory limit, and the disk that a node needs | open |

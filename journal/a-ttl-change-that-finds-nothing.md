@@ -23,7 +23,7 @@ Release 6069996's journals hold touches, and a replay brings the evicted values 
 ## Costs
 
 - A sliding expiry at a replica that has evicted the value now erases it at the others.
-- Where the bit is set, which includes every upgraded cluster, the first `EXPIRE` or `GETEX` of an absent key in a minute is a write. Like any delete, it can cancel a racing fill.
+- Where the bit is set, which includes every upgraded cluster, the first `EXPIRE` or `GETEX` of an absent key in a minute is a write. It cancelled racing fills too, until it was [given a target](a-ttl-change-beside-a-fill.md).
 
 ## A late extension stays a limit
 

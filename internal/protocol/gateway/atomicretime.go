@@ -20,6 +20,12 @@ func (r *Result) Retimed(key []byte, ttl, deadline stamp.Time) (_ Change, change
 }
 
 // yieldsTo reports whether a committed change of TTL replaces what a read has found so far.
+// A change that was aimed at that, and has another version, becomes what it makes of it.
 func (r *Result) yieldsTo(retimed *mvcc.Record) bool {
+	if r.outline != nil && retimed.Version.Less(r.outline.Version) {
+		changed, ok := mvcc.Changed(r.outline, retimed)
+		*retimed = changed
+		return ok
+	}
 	return !mvcc.Blank(retimed.Version) && r.outline != nil && mvcc.Supersedes(retimed, r.outline)
 }

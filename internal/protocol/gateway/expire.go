@@ -44,6 +44,7 @@ func (c *expire) start(g *Gateway) {
 		return
 	}
 	c.request.Read.Versions = true
+	c.request.Read.Outlines = c.request.Read.Outlines || c.retiming != nil
 	if c.unapplied != nil && c.unapplied.mark != c.applied {
 		c.request.Read.MaxValue = 0
 	}
@@ -107,7 +108,8 @@ func (c *expire) found(g *Gateway) {
 			c.Transfer = size
 		}
 		c.aim(g)
-	case found.Version == c.retiming.target.Version:
+	case found.Version == c.retiming.target.Version, found.outline != nil && mvcc.IsTwin(found.outline, c.retiming.target.Version):
+		c.retiming.target.Version = found.Version
 		*found = c.retiming.target
 		c.prepareToWrite()
 		c.send(g)

@@ -27,6 +27,11 @@ func (rd *Reading) dependOnKey(hash uint64, key []byte) {
 	} else if rd.key.Entry == nil {
 		rd.dependOnSettled(hash, key, record)
 	}
+	if record.Flags != 0 {
+		if changer := rd.keys.Changer(hash, key, record, &rd.View); changer != nil {
+			rd.showEntry(changer)
+		}
+	}
 	if record.Version == (stamp.Version{}) {
 		reply.Now = max(reply.Now, rd.keys.ArchivedUpTo())
 	}

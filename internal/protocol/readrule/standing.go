@@ -58,6 +58,7 @@ type Standing struct {
 type Versions interface {
 	Find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry)
 	Rival(hash uint64, key []byte, fill *mvcc.Record, view *mvcc.View) *mvcc.Entry
+	Changer(hash uint64, key []byte, value *mvcc.Record, view *mvcc.View) *mvcc.Entry
 	Marks(hash uint64, key []byte, view *mvcc.View, above stamp.Version) []mvcc.Mark
 	OutlineOf(hash uint64, key []byte, shown mvcc.Record, e *mvcc.Entry, view *mvcc.View) *mvcc.Record
 	KeepHidden(hash uint64, key []byte, record *mvcc.Record, view *mvcc.View, until *stamp.Vector)

@@ -8,15 +8,15 @@ import (
 )
 
 // showRetained tells a change of TTL that found no value what to delete, if other replicas may have one.
-// That is the version which this one evicted. Once its tombstone is purged, it is all below the purge line.
-// So a write that the replica has yet to receive is left alone.
+// That is the version which this one evicted. Once its tombstone is purged, it is all from before the purge line.
+// So a write or a fill that the replica has yet to receive is left alone.
 func (s *versions) showRetained(req *wire.Request, hash uint64, key []byte, found *mvcc.Record, value *wire.Value) {
 	if value.Found || req.Read.Blind {
 		return
 	}
 	ended, known := s.store.LastEvicted(hash, key, *found)
-	if line := s.purgeLine(); !known && line != 0 && s.neighbours.hasHoles() {
-		ended = &mvcc.Record{Version: stamp.Version{Time: s.beforeMarks(hash, key, line)}, Flags: mvcc.Dead}
+	if line := s.purgeLine(); !known && line != 0 && s.neighbours.hasHoles() && mvcc.EndsBefore(found) == 0 {
+		ended = mvcc.Forgotten(s.beforeMarks(hash, key, line))
 	}
 	if ended != nil {
 		value.Retained, value.Outline = true, ended
@@ -60,9 +60,7 @@ func (s *versions) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 	if record.Version != req.Write.Record.Version || record.Flags&mvcc.Dead != 0 {
 		return mvcc.Record{}, false
 	}
-	if e != nil {
-		record = e.Original()
-	}
+	record = mvcc.Repeatable(record, e)
 	return mvcc.Retimed(&record, req.Write.Retiming, req.Write.Record.Expires), true
 }
 

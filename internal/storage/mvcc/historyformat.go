@@ -61,9 +61,12 @@ const (
 	// Any itemOwn after an itemPrior is a dot of that write.
 	itemPrior    = itemTouched + 1
 	itemReplaced = itemPrior + 1
+	// Each of these two is the stamp of an aim, and its target follows.
+	itemAimAtFill    = itemReplaced + 1
+	itemAimAtAbsence = itemAimAtFill + 1
 
 	labelBits = 7
-	_         = uint(1<<labelBits - 1 - itemReplaced)
+	_         = uint(1<<labelBits - 1 - itemAimAtAbsence)
 	// maxTime keeps an item within a varint.
 	maxTime = 1<<56 - 1
 )
@@ -79,6 +82,7 @@ func (h *history) read(r *Record) {
 	var data []byte
 	var head uint64
 	own := &h.own
+	h.version = r.Version
 	h.retiming, data = cutRetiming(r.History)
 	h.marks, data = cutMarks(nil, data)
 	for len(data) > 0 {
@@ -108,6 +112,8 @@ func (h *history) read(r *Record) {
 			h.loaded = last
 		case label == itemTouch:
 			data = h.touch.read(last, data)
+		case label == itemAimAtFill || label == itemAimAtAbsence:
+			data = h.aims.read(label, last, data)
 		case label == itemEvicted:
 			h.evicted = last
 		case label == itemUnrevised:
@@ -209,6 +215,7 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	for _, row := range h.rows {
 		w.digest(itemRow+uint64(row.log), w.stepTo(row.at), row.digest)
 	}
+	w.aims(&h.aims)
 	w.touch(h.touch)
 	if h.evicted != 0 {
 		w.time(itemEvicted, h.evicted)

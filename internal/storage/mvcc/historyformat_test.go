@@ -13,13 +13,14 @@ func TestEveryPartOfAHistoryIsStored(t *testing.T) {
 	version := func() stamp.Version { return stamp.Version{Time: next(), Rand: uint64(next())} }
 	dots := func() (d stamp.Dots) { d.Raise(stamp.Log(next()%stamp.MaxLogs), next()); return d }
 	want := history{
-		self{Miss{Version: version(), Replaced: version(), Seen: dots(), Through: next(), Floor: next()}, next(), next(), digest{1, 2}, 3, true, next(), retiming{version(), next()}},
+		self{stamp.Version{}, Miss{Version: version(), Replaced: version(), Seen: dots(), Through: next(), Floor: next()}, next(), next(), digest{1, 2}, 3, true, next(), retiming{version(), next()}},
 		past{
 			writes{version(), dots(), version(), dots(), dots()}, revisions{{4, next()}}, next(), rows{{5, next(), digest{6, 7}}},
-			marks{{Mark{version(), 8}, 9, next()}}, oldTouch{next(), longAgo, 10},
+			marks{{Mark{version(), 8}, 9, next()}}, aims{fillAim{version(), retiming{version(), next()}, next()}, absenceAim{next(), next()}}, oldTouch{next(), longAgo, 10},
 		},
 	}
-	r := Record{Version: want.miss.Version.Plus(11), Flags: Filled}
+	want.version = want.miss.Version.Plus(11)
+	r := Record{Version: want.version, Flags: Filled}
 	r.History = want.appendTo(nil, &r)
 	if got := historyOf(&r); !reflect.DeepEqual(*got, want) {
 		t.Errorf("got\n%+v, want\n%+v", *got, want)

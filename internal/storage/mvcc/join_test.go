@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -28,12 +29,14 @@ func anyEntries(r *rand.Rand) []*Entry {
 	for range r.IntN(5) {
 		id, of := stamp.Version{Time: someTime(), Rand: r.Uint64()}, entries[r.IntN(len(entries))]
 		record := of.Original()
-		switch r.IntN(5) {
+		switch r.IntN(7) {
 		case 0:
 			record = Mark{Version: id}.Record()
 		case 1:
 			record = Mark{Version: of.Rank()}.Record()
-		case 2:
+		case 4:
+			record = Retimed(Forgotten(min(someTime(), someTime())), id, 0)
+		case 2, 5:
 			if record.Flags&Dead == 0 {
 				record = Retimed(&record, id, id.Time+longAgo)
 			}
@@ -73,13 +76,25 @@ func outcome(r *Record) string {
 	return fmt.Sprint(r.Version, r.Flags, r.Type, retimingOf(r), r.Expires, string(r.Value), IsHint(r))
 }
 
+// agree reports whether two results of the same entries are the same. A fill whose value was freed before
+// its twin's change of TTL came may stay a miss, and must agree in all else.
+func agree(entries []*Entry, a, b *Record, same bool) bool {
+	freed := slices.ContainsFunc(entries, func(e *Entry) bool {
+		return e.Version == a.Version && e.Flags == Dead|Filled || a.Version.Time < EndsBefore(&e.Record)
+	})
+	twin := slices.ContainsFunc(entries, func(e *Entry) bool {
+		return e.Version != a.Version && e.isRetiming() && retimingOf(&e.Record) == retimingOf(a)
+	})
+	return same || freed && twin && a.Version == b.Version && retimingOf(a) == retimingOf(b) && (a.Flags|b.Flags)&Dead != 0
+}
+
 func TestOrderAndRepetitionMakeNoDifferenceToAJoin(t *testing.T) {
 	kinds := map[Kind]int{}
 	for seed := range uint64(10000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		entries := anyEntries(r)
 		a, b := joinAnyhow(r, entries), joinAnyhow(r, entries)
-		if outcome(&a) != outcome(&b) || !bytes.Equal(a.History, b.History) {
+		if !agree(entries, &a, &b, outcome(&a) == outcome(&b) && bytes.Equal(a.History, b.History)) {
 			t.Fatalf("seed %d gives both %s and %s, with\n%+v and\n%+v", seed, outcome(&a), outcome(&b), historyOf(&a), historyOf(&b))
 		}
 		kinds[KindOf(&a)]++
@@ -98,7 +113,7 @@ func TestLookupsAndThinnedBacklogsAgreeWithTheJoin(t *testing.T) {
 		entries := anyEntries(r)
 		want := joinAnyhow(r, entries)
 		check := func(when string, s *Store) {
-			if got, _ := s.Find(keyspace.Hash(fare), fare, &Everything); outcome(&got) != outcome(&want) {
+			if got, _ := s.Find(keyspace.Hash(fare), fare, &Everything); !agree(entries, &got, &want, outcome(&got) == outcome(&want)) {
 				t.Fatalf("seed %d, %s: found %s, but the join is %s", seed, when, outcome(&got), outcome(&want))
 			}
 		}

@@ -45,6 +45,11 @@ func (c *chain) find(key []byte, settled *Record, view *View) (Record, *Entry) {
 	if e != nil {
 		shown = &e.Record
 	}
+	if shown.Flags != Dead {
+		var top Record
+		top, e = c.applyAims(key, shown, e, settled, view)
+		shown = &top
+	}
 	if shown.Flags == Filled && c.spoilt(key, shown, settled, view) {
 		return Tombstone(shown, 0), e
 	}
@@ -82,7 +87,8 @@ func (c *chain) keepHidden(key []byte, record *Record, view *View, until *stamp.
 		return
 	}
 	shown := record.Version
-	if record.Flags == Filled && c.rivalOf(key, record, &Everything) != nil || c.mayAmend(shown) {
+	_, twin, _ := c.aimsAt(key, record, &Everything)
+	if record.Flags == Filled && c.rivalOf(key, record, &Everything) != nil || twin != nil || c.mayAmend(shown) {
 		until.Limit(&view.At)
 		return
 	}
@@ -116,9 +122,7 @@ func (v *View) stopShort(deps, until *stamp.Vector) {
 
 // outline is the Store's OutlineOf.
 func (c *chain) outline(key []byte, settled *Record, shown Record, e *Entry, view *View) *Record {
-	if e != nil {
-		shown.History = e.Original().History
-	}
+	shown = Repeatable(shown, e)
 	if shown.Flags == Dead|Filled && c.spoilt(key, &shown, settled, view) {
 		return nil
 	}

@@ -223,6 +223,11 @@ func (rd *Reader) Rival(_ uint64, key []byte, fill *Record, view *View) *Entry {
 	return rd.chain.rivalOf(key, fill, view)
 }
 
+// Changer is the Store's.
+func (rd *Reader) Changer(_ uint64, key []byte, value *Record, view *View) *Entry {
+	return rd.chain.changer(key, value, view)
+}
+
 // KeepHidden is the Store's.
 func (rd *Reader) KeepHidden(_ uint64, key []byte, record *Record, view *View, until *stamp.Vector) {
 	view.stopBefore(rd.unlisted, until)

@@ -16,6 +16,7 @@ import (
 type versions interface {
 	Find(hash uint64, key []byte, view *View) (Record, *Entry)
 	Rival(hash uint64, key []byte, fill *Record, view *View) *Entry
+	Changer(hash uint64, key []byte, value *Record, view *View) *Entry
 	Marks(hash uint64, key []byte, view *View, above stamp.Version) []Mark
 	OutlineOf(hash uint64, key []byte, shown Record, e *Entry, view *View) *Record
 	KeepHidden(hash uint64, key []byte, record *Record, view *View, until *stamp.Vector)
@@ -28,7 +29,7 @@ func allAbout(v versions, key []byte, view *View) (about string, until stamp.Vec
 	hash, until := keyspace.Hash(key), Everything.At
 	r, e := v.Find(hash, key, view)
 	v.KeepHidden(hash, key, &r, view, &until)
-	return fmt.Sprint(outcome(&r), e != nil, v.Rival(hash, key, &r, view) != nil, v.Marks(hash, key, view, r.Version),
+	return fmt.Sprint(outcome(&r), e != nil, v.Rival(hash, key, &r, view) != nil, v.Changer(hash, key, &r, view) != nil, v.Marks(hash, key, view, r.Version),
 		v.OutlineOf(hash, key, r, e, view) != nil, v.SettledPast(hash, &r), v.ArchivedUpTo(), *v.Settled()), until
 }
 

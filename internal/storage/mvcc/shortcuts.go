@@ -57,7 +57,8 @@ func (s *Store) Replaced(e *Entry) bool {
 		return false
 	}
 	all, own := historyOf(&record), e.history()
-	if !all.revisions.outdo(own.revisions) || !all.rows.outdo(own.rows) || all.unrevised != 0 && all.unrevised == own.lastUnrevised() {
+	if !all.revisions.outdo(own.revisions) || !all.rows.outdo(own.rows) || !all.aims.outdo(&own.aims) ||
+		all.unrevised != 0 && all.unrevised == own.lastUnrevised() {
 		return false
 	}
 	if kind := e.lane().kind; kind == fillLane || kind == retimingLane && !e.hasMarks() && e.Version != (stamp.Version{}) {
