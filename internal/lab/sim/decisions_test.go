@@ -117,10 +117,7 @@ func graceOf(grace stamp.Time) func(*plan) { return func(p *plan) { p.tuning.Gra
 
 func TestDecisionsStopBrieflyForAnyReplica(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
-		count, at := 0, w.machines[3]
-		for slices.Contains(w.deciders(), at) {
-			at = pick(w.dice, w.machines...)
-		}
+		count, at := 0, w.outsider()
 		for _, fail := range []func(*machine, stamp.Time){w.pauseFor, w.crashFor} {
 			for _, m := range w.deciders() {
 				w.after(w.between(20*ms, 30*ms), func() { fail(m, 150*ms) })
@@ -260,6 +257,7 @@ func TestDecisionsBeatTheFillsThatMissedThem(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 				home, far := w.regions[0][0], w.regions[1][0]
+				w.insist(home, w.seatOp(gateway.Set, nil)) // so recent that no result is lifted
 				w.insist(home, end(w))
 				w.runFor(second)
 				w.part(w.regions[0], w.regions[1], 300*ms)
@@ -330,5 +328,78 @@ func TestDecisionsOfATTLLeaveARowARow(t *testing.T) {
 		if w.expectSeat("row"); !w.insist(m, readThrough).Results[0].Found {
 			w.failf("a written value passes for a row")
 		}
+	})
+}
+
+// pauseAtomicWrite begins one of the seat, and pauses its gateway once a journal has its mark, or its commit record.
+func (w *world) pauseAtomicWrite(committed bool, pause stamp.Time) {
+	op := w.seatOp(gateway.Atomic, nil)
+	op.Changes = []gateway.Change{{Key: seat, Value: []byte("10")}, {Key: []byte("other"), Value: []byte("x")}}
+	m := w.outsider()
+	w.sendErrand(&errand{op: op, judge: func(*gateway.Op) {}}, m, 0, func(*gateway.Op) {})
+	w.stepUntil("its step", func() bool {
+		return slices.ContainsFunc(w.custody.changes[string(seat)], func(ch change) bool { return !committed || ch.written.Time != 0 })
+	})
+	w.pauseFor(m, pause)
+}
+
+func TestDecisionsSeeAValueThatIsOnlyInACommitRecord(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		m := w.deciders()[0]
+		w.pauseAtomicWrite(true, second)
+		w.runFor(10 * ms)
+		op := w.seatDecision("INCR")
+		op.Token = w.insist(m, gateway.Op{Keys: [][]byte{[]byte("other")}, Plain: true}).Token
+		w.expectReply(m, op, "11")
+		w.expectSeat("11")
+	})
+}
+
+func TestDecisionsStayBelowAnAtomicWriteThatCommitsLate(t *testing.T) {
+	direct(t, Chaos, []int{4}, graceOf(second), func(w *world) {
+		w.pauseAtomicWrite(false, 800*ms)
+		w.runFor(700 * ms)
+		w.expectReply(w.deciders()[0], w.seatDecision("INCR"), "1")
+		w.expectSeat("10")
+	})
+}
+
+func TestDecisionsPassOnTheirTokensPast(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		write, op := w.seatOp(gateway.Set, nil), w.seatDecision("INCR")
+		write.Keys = [][]byte{[]byte("other")}
+		op.Token = w.insist(w.regions[1][0], write).Token
+		w.runFor(30 * ms)
+		w.expectReply(w.regions[0][0], op, "1")
+		read := w.insist(w.regions[0][0], gateway.Op{Keys: [][]byte{seat}, Plain: true})
+		if !read.Token.Cut.Covers(new(op.Token.Past())) {
+			w.failf("a reader of the result does not depend on the write before it")
+		}
+	})
+}
+
+func TestDecisionsFindNoValueThatTheirSessionSawExpire(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.expectReply(m, w.seatDecision("SET", "held", "PX", "150"), "OK")
+		early, op := w.seatOp(gateway.Set, nil), w.seatDecision("GET")
+		early.Keys, early.ID.Time = [][]byte{[]byte("other")}, early.ID.Time+200*ms
+		op.Token = w.insist(m, early).Token
+		w.expectReply(m, op, "")
+	})
+}
+
+func TestDecisionsOfAnHeirWaitForAllThatSurvives(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, func(p *plan) { p.retires, p.gone = true, true }, func(w *world) {
+		heir := w.regions[0]
+		w.changeHomes(topology.HomeChange{Do: topology.SetHome, Region: 2})
+		w.runFor(second)
+		w.part(heir, w.machines[len(heir):], 2*second)
+		w.expectReply(w.regions[1][0], w.seatDecision("INCR"), "1")
+		w.lostRegion = 1 << 2
+		w.retire()
+		w.resumeDecisions()
+		w.runFor(500 * ms)
+		w.expectReply(heir[0], w.seatDecision("INCR"), "2")
 	})
 }

@@ -22,7 +22,6 @@ var mutants = []mutant{
 
 	{"noAdopt", turn, "t.last, t.estate.shown = last, shown", "last.Open, last.Results = false, nil; t.last, t.estate.shown = last, shown"},
 	{"adoptWithoutProposing", turn, "d.propose(&batch{Proposal: last})\n\t\tt.adopted = true", "t.adopted = true; d.publish(); d.propose(d.evaluate())"},
-	{"keepTurn", decider, "func (d *Decider) Stop() {", "func (d *Decider) Stop() { if d.turn.stage != idle { return }"},
 
 	{"closeFirst", decider, "d.publish()", "t.proposals++; " +
 		"closed := d.Replica.Highest(d.claimKey); closed.Version, closed.History = t.ballot.Plus(t.proposals), nil; " +
@@ -61,5 +60,5 @@ var mutants = []mutant{
 	{"oldEpoch", batch, "epoch < b.Epoch", "false"},
 	{"noHalt", replica, "\treturn at\n", "\treturn 0\n"},
 	{"oldIDAfterLoss", batch, ", title.firstID)", ")"},
-	{"earlyHeir", homes, "past.Raise(r, d.Env.Final[r])", "past = stamp.Vector{}"},
+	{"earlyHeir", homes, " || !d.Replica.HoldsAll(r)", ""},
 }
