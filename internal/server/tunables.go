@@ -26,7 +26,7 @@ const (
 	claimWait = 5 * time.Second
 	// minSpareFiles is the least of the file descriptors that clients may not have. It
 	// is for the journal, links, HTTP connections and clients being turned away.
-	minSpareFiles = 512
+	minSpareFiles = 608
 	// An idle connection takes connectionBytes, or secureConnectionBytes. Together they may take
 	// connectionsBytes and a share of the memory limit, out of what a process may occupy beyond that.
 	connectionBytes, secureConnectionBytes = 8 << 10, 16 << 10

@@ -38,14 +38,14 @@ type farLink struct {
 	staged, closed bool
 }
 
-// newFarLinks gives the trunks half of the descriptors that clients cannot take:
-// a sixteenth of the limit, or 256 if that is more, but never over a quarter. They
+// newFarLinks gives the trunks about half of the descriptors that clients cannot take:
+// a sixteenth of the limit, or 352 if that is more, but never over three eighths. They
 // also get a sixteenth of the memory limit.
 func newFarLinks(memoryLimit int64) farLinks {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
 	const enough = 1024
-	lanes := min(max(limit.Cur/16, 256), limit.Cur/4, enough)
+	lanes := min(max(limit.Cur/16, 352), limit.Cur/8*3, enough)
 	return farLinks{trunks: trunk.NewGroup(int(lanes), memoryLimit/16), links: map[topology.NodeID]*farLink{}}
 }
 

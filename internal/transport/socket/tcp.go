@@ -19,4 +19,6 @@ type Progress struct {
 	Trip time.Duration
 	// Full says that the other end's system has all that has left, and takes no more until its program reads.
 	Full bool
+	// Holed says that the other end's system has packets which wait behind a missing one.
+	Holed bool
 }

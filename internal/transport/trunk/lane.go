@@ -46,6 +46,10 @@ type lane struct {
 	// progress is as the pacer last saw it, at seenAt.
 	progress socket.Progress
 	seenAt   time.Duration
+	// written counts the bytes of all frames, as TCP would at most.
+	written int64
+	// lateUntil is how long a survey's finding holds, that the lane has lost a packet.
+	lateUntil time.Duration
 
 	// received counts the peer's chunks and pings.
 	received uint32
@@ -65,9 +69,14 @@ const (
 
 // flight is one transmission. A ping has no chunk.
 type flight struct {
-	chunk  *chunk
-	bytes  int
-	sentAt time.Duration
+	chunk *chunk
+	bytes int
+	// sentAt is when it was written, and leavesAt about when TCP has room for it.
+	sentAt, leavesAt time.Duration
+	// end is how much of what the lane has written must arrive for the peer to read it.
+	end int64
+	// arrived says that the peer's system has it.
+	arrived bool
 }
 
 func byRank(a, b *lane) int { return cmp.Compare(a.rank, b.rank) }
@@ -78,6 +87,8 @@ func (l *lane) distrust() { l.suspect, l.window = true, firstWindow }
 func (l *lane) fresh() bool  { return !l.suspect && !l.worn }
 func (l *lane) usable() bool { return !l.suspect && !l.held }
 
+func (l *lane) late(now time.Duration) bool { return now < l.lateUntil }
+
 // throttled reports whether chunks wait on a lane that sends under half a first flight in a round trip.
 func (l *lane) throttled(rtt time.Duration) bool {
 	waiting := l.usable() && len(l.flights) > 0 && l.progress.Unsent > 0
@@ -86,7 +97,7 @@ func (l *lane) throttled(rtt time.Duration) bool {
 
 // room returns how many more bytes the lane should be given.
 func (l *lane) room(now, rtt time.Duration) int {
-	if !l.usable() {
+	if !l.usable() || l.late(now) {
 		return 0
 	}
 	if len(l.flights) == 0 && now-l.wroteAt > 2*rtt+minTimeout {
@@ -144,17 +155,41 @@ func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
 	b := socket.NewBufferFor(headerBytes + len(data))
 	b.B = append(h.appendTo(b.B), data...)
 	l.owed, l.wroteAt = settled, now
+	l.count(len(b.B))
 	l.conn.Queue(b)
 	if n := len(t.unflushed); n == 0 || t.unflushed[n-1] != l {
 		t.unflushed = append(t.unflushed, l)
 	}
 }
 
+// count notes a frame that is about to be queued. It may share a TLS record with those that
+// are queued already, and the peer can read none of a record before it has all.
+func (l *lane) count(bytes int) {
+	before := l.written
+	l.written += int64(bytes + recordBytes)
+	if l.conn.Queued() == 0 {
+		return
+	}
+	for i := len(l.flights) - 1; i >= 0 && l.flights[i].end == before; i-- {
+		l.flights[i].end = l.written
+	}
+}
+
 // ping writes a frame that the peer acknowledges at once.
 func (t *Trunk) ping(l *lane, now time.Duration) {
-	l.flights = append(l.flights, flight{bytes: packetBytes, sentAt: now})
-	l.inFlight += packetBytes
-	t.write(l, ping, nil, now)
+	t.fly(l, flight{bytes: packetBytes}, ping, nil, now)
+}
+
+// fly writes a frame that the peer must acknowledge.
+func (t *Trunk) fly(l *lane, f flight, seq uint64, data []byte, now time.Duration) {
+	f.sentAt, f.leavesAt = now, now
+	l.inFlight += f.bytes
+	if len(l.flights) > 0 && l.inFlight > max(firstWindow, l.sure) {
+		f.leavesAt = max(now, l.flights[0].sentAt+t.path.rtt)
+	}
+	t.write(l, seq, data, now)
+	f.end = l.written
+	l.flights = append(l.flights, f)
 }
 
 // addLane makes a lane of a connection that has begun.

@@ -20,10 +20,12 @@ type pacer struct {
 	// pace is in bytes a second. The next chunk may leave at nextAt.
 	pace   float64
 	nextAt time.Duration
-	// The next lane of the reserve, or second copy, may start at turnAt. Waiting says that
-	// a timer is set for that.
-	turnAt  time.Duration
-	waiting bool
+	// The next lane of the reserve, or copy, may start at turnAt. The next survey is due at surveyAt.
+	turnAt, surveyAt time.Duration
+	// wakeAt is when the earliest timer that is set for either fires, or zero.
+	wakeAt time.Duration
+	// arrivedUpTo is when the latest flight left that a survey has found at the peer.
+	arrivedUpTo time.Duration
 }
 
 // sample is what had been delivered by a tick, and how fast of late.
@@ -75,18 +77,27 @@ func (t *Trunk) takeTurn(now, lasts time.Duration) bool {
 		p.turnAt = max(p.turnAt, now-turnBurst) + lasts
 		return true
 	}
-	if !p.waiting {
-		p.waiting = true
-		time.AfterFunc(p.turnAt-now, func() {
-			t.mu.Lock()
-			defer t.unlock()
-			p.waiting = false
+	t.wakeAfter(now, p.turnAt-now)
+	return false
+}
+
+// wakeAfter has the trunk send what is due after so long, or sooner.
+func (t *Trunk) wakeAfter(now, wait time.Duration) {
+	p, at := &t.pacer, now+wait
+	if p.wakeAt != 0 && p.wakeAt <= at {
+		return
+	}
+	p.wakeAt = at
+	time.AfterFunc(wait, func() {
+		t.mu.Lock()
+		defer t.unlock()
+		if p.wakeAt == at {
+			p.wakeAt = 0
 			now := t.group.now()
 			t.transmit(now)
 			t.duplicate(now)
-		})
-	}
-	return false
+		}
+	})
 }
 
 // tickPacer watches the lanes for as long as the reserve is in use.
@@ -122,7 +133,7 @@ func (t *Trunk) tickPacer(now time.Duration) {
 // does so after a loss, and BBR does every ten seconds, to measure the round trip.
 func (t *Trunk) leaveThrottledLanes(now time.Duration) {
 	for _, l := range t.lanes {
-		if l.throttled(t.path.rtt) && t.usableLanes() > max(workingLanes, t.enough()/2) {
+		if l.throttled(t.path.rtt) && !t.rescues(l, now) && t.usableLanes() > max(workingLanes, t.enough()/2) {
 			l.distrust()
 			t.takeBack(l)
 			t.path.overflow(now)
@@ -133,7 +144,7 @@ func (t *Trunk) leaveThrottledLanes(now time.Duration) {
 // overtakeSlowLanes spends the room that the end of a backlog leaves on its late chunks.
 func (t *Trunk) overtakeSlowLanes(now time.Duration) {
 	for _, l := range t.lanes {
-		if l.waited(now) > t.path.rtt*3/2 && l.progress.Pending > packetBytes {
+		if l.waited(now) > t.path.rtt*3/2 && l.progress.Pending > packetBytes && !t.rescues(l, now) {
 			t.takeBack(l)
 		}
 	}
@@ -146,7 +157,7 @@ func (t *Trunk) sendPaced(now time.Duration) {
 		t.path.overflow(now)
 	}
 	for t.pacer.admit(now) && !s.idle() {
-		l := t.soonestLane()
+		l := t.soonestLane(now)
 		if l == nil {
 			return
 		}
@@ -160,10 +171,10 @@ func (t *Trunk) sendPaced(now time.Duration) {
 	}
 }
 
-func (t *Trunk) soonestLane() (best *lane) {
+func (t *Trunk) soonestLane(now time.Duration) (best *lane) {
 	wait := func(l *lane) float64 { return float64(l.progress.Unsent+maxChunkBytes) / float64(l.progress.Rate+1) }
 	for _, l := range t.lanes {
-		if l.usable() && (best == nil || wait(l) < wait(best)) {
+		if l.usable() && !l.late(now) && (best == nil || wait(l) < wait(best)) {
 			best = l
 		}
 	}

@@ -189,9 +189,12 @@ func (t *Trunk) enough() int { return (t.wish() + 1) / 2 }
 // allot puts as many fresh lanes to use as a recovery wants, and holds the rest.
 // Worn ones serve only if those are not enough.
 func (t *Trunk) allot() {
-	used := 0
+	used, wanted := 0, t.wish()
+	if wanted == mostLanes {
+		wanted = min(max(t.freshLanes()-leastHeld, wanted), oneFlightLanes)
+	}
 	for _, l := range t.lanes {
-		l.held = l.fresh() && used == t.wish()
+		l.held = l.fresh() && used == wanted
 		if l.fresh() && !l.held {
 			used++
 		}
@@ -201,9 +204,12 @@ func (t *Trunk) allot() {
 	}
 }
 
-func (t *Trunk) usableLanes() (n int) {
+func (t *Trunk) usableLanes() int { return t.count((*lane).usable) }
+func (t *Trunk) freshLanes() int  { return t.count((*lane).fresh) }
+
+func (t *Trunk) count(fits func(*lane) bool) (n int) {
 	for _, l := range t.lanes {
-		if l.usable() {
+		if fits(l) {
 			n++
 		}
 	}
@@ -215,13 +221,7 @@ func (t *Trunk) missingLanes() int {
 	if !t.fills || t.session == nil && !t.path.stalled {
 		return 0
 	}
-	missing := t.target()
-	for _, l := range t.lanes {
-		if l.fresh() {
-			missing--
-		}
-	}
-	return max(missing, 0)
+	return max(t.target()-t.freshLanes(), 0)
 }
 
 // keepReserve closes the lanes that are too many, and dials some that are missing.

@@ -24,6 +24,8 @@ type chunk struct {
 	// lane is the last one that it was given to, and repeated says that another had it before.
 	lane     *lane
 	repeated bool
+	// arrived says that the peer's system has it. It needs no copy then, unless its lane ends.
+	arrived bool
 }
 
 func bySeq(a, b *chunk) int { return cmp.Compare(a.seq, b.seq) }
@@ -144,9 +146,7 @@ func (t *Trunk) fill(l *lane, now time.Duration) (full bool) {
 func (t *Trunk) launch(l *lane, c *chunk, now time.Duration) {
 	c.lane = l
 	bytes := (len(c.data) + packetBytes - 1) / packetBytes * packetBytes
-	l.flights = append(l.flights, flight{c, bytes, now})
-	l.inFlight += bytes
-	t.write(l, c.seq, c.data, now)
+	t.fly(l, flight{chunk: c, bytes: bytes}, c.seq, c.data, now)
 }
 
 // pending reports whether f's chunk depends on lane l to arrive.

@@ -10,6 +10,8 @@ const (
 	// firstWindow is TCP's initial window.
 	firstWindow = 10 * packetBytes
 	twoFlights  = 3 * firstWindow
+	// recordBytes is what TLS adds to a frame at most.
+	recordBytes = 22
 	// maxWindow is what Linux lets a connection have in flight by default.
 	maxWindow = 4 << 20
 )
@@ -76,15 +78,22 @@ const (
 	// duplicateAfter lets the caller hand over all of a backlog before lanes are
 	// spent on second copies.
 	duplicateAfter = 30 * time.Millisecond
-	// duplicateUpTo is how far second copies fill a lane. The rest of its second flight
-	// is kept for a backlog that comes late, such as the share of a node that is down.
+	// duplicateUpTo is how far copies fill a lane. It is what TCP sends in a second flight.
 	duplicateUpTo = 2 * firstWindow
+	// A recovery asks TCP every surveyEvery what has arrived. Beyond that time, a flight is late
+	// once others have outrun it by one outrunShare of a round trip. If none has, the whole path may
+	// have paused, so its acknowledgement must be overdue by one overdueShare.
+	surveyEvery               = 10 * time.Millisecond
+	outrunShare, overdueShare = 16, 4
 	// workingLanes carry the ordinary traffic. The others are the reserve.
 	workingLanes          = 4
 	leastLanes, mostLanes = 2 * workingLanes, 152
-	// On the longest paths, lanes that have moved get only one flight within the second. So
-	// mostHeld carry a node's third of an 8 MB backlog in that.
-	mostHeld = 236
+	// oneFlightLanes carry a node's third of an 8 MB backlog in their first flight. On the longest
+	// paths only that leaves time to make a loss good, so a recovery borrows up to so many from
+	// those held. It leaves leastHeld, which carry as much in two flights.
+	oneFlightLanes, leastHeld = 244, 100
+	// Lanes that have moved get only one flight within the second, so mostHeld leave enough for that too.
+	mostHeld = 2*oneFlightLanes - mostLanes
 	// The reserve is sized to carry recoveryBytes within recoveryWithin of healing.
 	// That is twice a node's third of an 8 MB backlog, with its framing. So most of
 	// that third goes in the earlier flights, and is applied while the last one travels.
@@ -122,7 +131,9 @@ const (
 	// Second copies get half that rate, since the second flight may still be leaving. So
 	// duplicateEvery is the time for a whole chunk, which is half a first window.
 	duplicateEvery = openEvery
-	// turnBurst is the most of either that a pause makes up for.
+	// Copies of late chunks get the whole rate, since the stream waits for them.
+	rescueEvery = openEvery / 2
+	// turnBurst is the most of these that a pause makes up for.
 	turnBurst = 2 * time.Millisecond
 )
 
