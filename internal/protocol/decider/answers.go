@@ -39,10 +39,11 @@ func (d *Decider) repeats(c *call) bool {
 
 // Answer replies to the calls whose receipts are secure.
 func (d *Decider) Answer() {
-	waiting := d.answers[:0]
+	waiting, stuck := d.answers[:0], false
 	for i := range d.answers {
-		if !d.answer(&d.answers[i]) {
-			waiting = append(waiting, d.answers[i])
+		// The own batches become secure in order.
+		if a := &d.answers[i]; stuck && a.position != 0 || !d.answer(a) {
+			waiting, stuck = append(waiting, *a), stuck || a.position != 0
 		}
 	}
 	clear(d.answers[len(waiting):])
@@ -96,7 +97,7 @@ func (d *Decider) tickAnswers() {
 	}
 	for i := range d.answers {
 		a := &d.answers[i]
-		if now-a.since < d.Env.Tuning.WriteWait/2 || now-a.warnedAt < nodeview.MaxHold || !a.committed {
+		if now-a.since < d.Env.Tuning.WriteWait/2 || now-a.warnedAt < nodeview.MaxHold || !a.committed && (a.position == 0 || d.Replica.Collected() < a.position) {
 			continue
 		}
 		a.warnedAt = now

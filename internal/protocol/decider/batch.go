@@ -81,9 +81,8 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 	if d.lapsed(c, b.Time) {
 		return true
 	}
-	reflected := c.past
-	reflected[d.home] = c.Reflects
-	if !d.Replica.Reflects(&reflected) {
+	d.reflected = c.past
+	if d.reflected[d.home] = c.Reflects; !d.Replica.Reflects(&d.reflected) {
 		return false
 	}
 	cell := d.cellOf(key, b, title.lostAt)

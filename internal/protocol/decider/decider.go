@@ -36,10 +36,11 @@ type Decider struct {
 	// asked says that a call has come.
 	asked bool
 
-	// cells, buffer and reply are used again for each batch and call.
-	cells  map[string]*cell
-	buffer []byte
-	reply  wire.Reply
+	// These are used again for each batch and call.
+	reflected stamp.Vector
+	cells     map[string]*cell
+	buffer    []byte
+	reply     wire.Reply
 }
 
 // Config is what a Decider is made from.

@@ -125,9 +125,15 @@ func (c *decide) send(g *Gateway) {
 		g.refuse(c.Op, err)
 		return
 	}
+	// It takes two trips within its group. Being sent back gives it no more time.
+	deadline := c.deadline
+	if !c.sentWrite {
+		deadline = max(deadline, g.env.Mono+2*g.writeWait(c.Op))
+	}
 	if !g.fixVersion(&c.write) {
 		return
 	}
+	c.deadline = deadline
 	args := &c.request.Write
 	args.Step, args.Above, args.Homebound = wire.DecideStep, c.Token.Now, false
 	args.Record = mvcc.Record{Version: cmp.Or(c.ID, c.version), Value: c.command}

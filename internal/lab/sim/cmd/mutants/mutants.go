@@ -34,7 +34,7 @@ var mutants = []mutant{
 	{"noAgeLimit", batch, "max(b.Time-d.Env.Tuning.Grace, title.firstID)", "title.firstID"},
 	{"answerInsecure", replica, "if s.exposure.secure(shown) {", "if true {"},
 
-	{"ignoreToken", batch, "!d.Replica.Reflects(&reflected)", "false"},
+	{"ignoreToken", batch, "!d.Replica.Reflects(&d.reflected)", "false"},
 	{"noDeps", turn, logsAll, "d.Replica.Log(b.Results[i].Key, b.Results[i].Record, stamp.Vector{})"},
 	{"tokenWithoutResult", answers, "= found.Past, found.Now", "= c.past, found.Now"},
 
