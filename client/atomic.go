@@ -93,5 +93,5 @@ func (ch *Change) appendTo(dst []byte) (_ []byte, args int) {
 	if ch.TTL == 0 {
 		return dst, 3
 	}
-	return resp.AppendBulkInt(resp.AppendBulk(dst, "PX"), int64((ch.TTL-1)/time.Millisecond)+1), 5
+	return resp.AppendBulkInt(resp.AppendBulk(dst, "PX"), ceilMillis(ch.TTL)), 5
 }

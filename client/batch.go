@@ -36,9 +36,10 @@ type call struct {
 	options [][]byte // those of a write that its delete must keep too
 	text    []byte   // the encoded command; constant once sent
 	idAt    int      // where in text the write ID starts; 0 if there is none
-	id      writeID  // the latest, which a retry may have put in place of that in text
-	mayLand bool     // whether some copy of a write was not refused outright
-	values  int      // how many values follow the token in a good reply
+	idEnd   int
+	id      writeID // the latest, which a retry may have put in place of that in text
+	mayLand bool    // whether some copy of a write was not refused outright
+	values  int     // how many values follow the token in a good reply
 	lane    lane
 	route   *route
 	avoid   *server // the server that failed the last attempt
@@ -56,7 +57,7 @@ type call struct {
 // way returns the servers that may take the call as it is sent.
 func (c *call) way() *route { return cmp.Or(c.batch.via, c.route) }
 
-func (c *call) reads() bool { return c.values > 0 }
+func (c *call) reads() bool { return c.values > 0 && !c.writes() }
 
 // start begins the text of a command with so many arguments.
 func (c *call) start(name string, args int) {
@@ -77,11 +78,17 @@ func (c *call) addRevision(revision int64) {
 	c.text = resp.AppendBulkInt(resp.AppendBulk(c.text, "REV"), revision)
 }
 
-// addID ends the command with a write ID.
+// addID adds a write ID to the command.
 func (c *call) addID(id writeID) {
 	c.text = resp.AppendBulk(c.text, "ID")
 	c.id, c.idAt = id, len(c.text)
 	c.text = id.appendBulk(c.text)
+	c.idEnd = len(c.text)
+}
+
+// appendCopy appends the command with its latest ID.
+func (c *call) appendCopy(dst []byte) []byte {
+	return append(c.id.appendBulk(append(dst, c.text[:c.idAt]...)), c.text[c.idEnd:]...)
 }
 
 // settle gives the call the outcome of a copy, unless it has one or must wait. The caller must

@@ -17,7 +17,7 @@ type unsentError struct{ error }
 func (e unsentError) Unwrap() error { return e.error }
 
 func (c *call) writes() bool {
-	return c.name == "WP.SET" || c.name == "WP.DEL" || c.name == "WP.ATOMIC"
+	return c.name == "WP.SET" || c.name == "WP.DEL" || c.name == "WP.ATOMIC" || c.name == "WP.DO"
 }
 
 // deniesWrite reports whether a caller may take err to mean that no write was made.

@@ -40,6 +40,8 @@ var (
 	// the cache knows of. Either it read a standby, or the key's revisions went down.
 	// For a write made WithMessageID, it means that its key has a later write.
 	ErrStale = errors.New("waypoint: STALE")
+	// ErrWrongType means that the key holds another type of value, such as a hash. Nothing was changed.
+	ErrWrongType = errors.New("waypoint: WRONGTYPE")
 	// ErrAuth means that the password is missing or wrong.
 	ErrAuth = errors.New("waypoint: authentication failed")
 	// ErrNoPerm means that the user has not been granted a key of the command,
@@ -78,6 +80,7 @@ var sentinels = map[string]error{
 	"LOST":        ErrLost,
 	"OOM":         ErrOOM,
 	"STALE":       ErrStale,
+	"WRONGTYPE":   ErrWrongType,
 	"NOAUTH":      ErrAuth,
 	"WRONGPASS":   ErrAuth,
 	"NOPERM":      ErrNoPerm,

@@ -31,6 +31,9 @@ func (c *Client) noteSize(cmd *call) {
 	size := 0
 	for i := range cmd.rest {
 		size += len(cmd.rest[i].Text)
+		for _, elem := range cmd.rest[i].Elems {
+			size += len(elem.Text)
+		}
 	}
 	large := size >= bulkBytes
 	if large == (cmd.lane == bulkLane) {

@@ -97,6 +97,9 @@ var stampForm = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,200}$`)
 // It never loses silently to a write that the session knows of: it fails with ErrStale and
 // changes no value. Only a later step of the same message makes it a no-op that succeeds.
 //
+// A decision, such as Incr, happens once for each key and step, and a redelivery gets the first reply.
+// So give each of a message's decisions on one key a step of its own.
+//
 // The ID is good for 60 s after the stamp, and the write's TTL counts from then. Once either
 // has run out, the write fails with ErrBadID. A message with no stamp gets that error at once.
 func WithMessageID(ctx context.Context, message Carrier, _ time.Time, step int) (context.Context, error) {
@@ -118,7 +121,7 @@ func WithMessageID(ctx context.Context, message Carrier, _ time.Time, step int) 
 
 type messageIDKey struct{}
 
-// identify ends a write with its ID. That of a message is never replaced in a retry.
+// identify gives a write its ID. That of a message is never replaced in a retry.
 func (c *Client) identify(ctx context.Context, cmd *call, ttl time.Duration) {
 	if id, ok := ctx.Value(messageIDKey{}).(string); ok {
 		cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, "ID"), id)

@@ -94,7 +94,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 			cmd.writeDel(old.key, b.token, old.options)
 			cmd.addID(old.id)
 		case old.idAt != 0:
-			cmd.text = old.id.appendBulk(cmd.text[:old.idAt])
+			cmd.text = old.appendCopy(cmd.text[:0])
 		case errors.Is(old.err, ErrTurnedAway):
 			cmd.text = withToken(cmd.text, b.begunWith())
 		}

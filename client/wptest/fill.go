@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
@@ -38,6 +39,9 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	m.noteRead(seen, key)
 	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
 	at, value := m.shown(key, seen)
+	if value != nil && m.writes[at].kind != keycmd.String {
+		return nil, keycmd.ErrWrongType
+	}
 	hint := value != nil && (m.writes[at].isHint() || m.writes[at].noRow && !slices.Contains(options, "ABSENT"))
 	if value != nil && !hint && m.writes[at].isOf(option(options, "GROUP")) {
 		if out = resp.AppendBulk(out, value); m.writes[at].noRow {

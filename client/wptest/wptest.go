@@ -14,6 +14,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Fake is a real Client, connected to a model of the cache in memory.
@@ -27,7 +28,10 @@ type Fake struct {
 // New returns an empty Fake, which is closed when the test ends.
 func New(t testing.TB) *Fake {
 	t.Helper()
-	f := &Fake{model: model{pasts: map[string]past{}, delivered: map[string]past{}}}
+	f := &Fake{model: model{
+		pasts: map[string]past{}, delivered: map[string]past{}, receipts: map[[2]string]receipt{},
+		scripts: clientsScripts(), began: stamp.Time(time.Now().UnixMilli()) * stamp.Millisecond,
+	}}
 	var err error
 	f.Client, err = client.Dial(t.Context(), client.Options{Addrs: []string{"fake:0"}, DialContext: f.connect})
 	if err != nil {

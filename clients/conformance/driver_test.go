@@ -23,6 +23,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/client/wptest"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
@@ -30,7 +31,8 @@ import (
 // for larkspur.test. The body for /lines has a program on each line, which runs as it arrives.
 type program struct {
 	// Cache is the client's addresses, after the word "several" for a client of one of several
-	// clusters, or "patient" for one that falls back only after 5 s. A driver keeps one client for each list.
+	// clusters, or "patient" for one that falls back only after 5 s. The word "fake" alone is the client's fake.
+	// A driver keeps one client for each list.
 	Cache []string `json:"cache"`
 	Steps []step   `json:"steps"`
 }
@@ -52,17 +54,19 @@ type step struct {
 	//	call    posts Value to URL with the token, and gives the response's body
 	//	consume runs Steps in the session of a message with these Headers, and gives their results
 	//	publish stamps a message, and gives its token and stamp, joined with a comma
+	//	decide  makes the typed call that Value names, on Key with Args; see decisions_test.go
 	//	sync    covers every region's acknowledged writes
 	//	flush   sends the results so far and a newline, and has none of its own
 	//	wait    gets URL with a plain HTTP client, and gives the body
 	//	listen  is call, but runs Steps after each line of the response, and gives their results
 	//	upload  is call with a streamed body, which has a line with the result of each of Steps
 	//
-	// With Headers, a set, del or atomic takes its ID from that message and Step.
+	// With Headers, a set, del, atomic or decide takes its ID from that message and Step.
 	Op       string   `json:"op"`
 	Key      string   `json:"key"`
 	Keys     []string `json:"keys"`
 	Value    string   `json:"value"`
+	Args     []string `json:"args"`
 	TTLMs    int      `json:"ttlMs"`
 	URL      string   `json:"url"`
 	Group    string   `json:"group"`
@@ -174,7 +178,7 @@ func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, e
 	if addrs[0] == "patient" {
 		opts = client.Options{Addrs: addrs[1:], FallbackAfter: 5 * time.Second}
 	}
-	cache, err := client.Dial(ctx, opts)
+	cache, err := d.dial(ctx, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -184,6 +188,15 @@ func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, e
 	}
 	d.caches[name] = cache
 	return cache, nil
+}
+
+func (d *goDriver) dial(ctx context.Context, opts client.Options) (*client.Client, error) {
+	if opts.Addrs[0] != "fake" {
+		return client.Dial(ctx, opts)
+	}
+	fake := wptest.New(d.t)
+	fake.Define(takeSeats, func(call func(string, ...string) any, args []string) any { return call("DECRBY", args...) })
+	return fake.Client, nil
 }
 
 func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, error) {
@@ -256,6 +269,8 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 
 func (d *goDriver) runHop(ctx context.Context, cache *client.Client, addrs []string, s step) (string, error) {
 	switch s.Op {
+	case "decide":
+		return typedCall(ctx, cache, s)
 	case "sync":
 		return "ok", cache.Sync(ctx)
 	case "publish":
@@ -372,7 +387,7 @@ func codeOf(err error) string {
 	for code, sentinel := range map[string]error{
 		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
 		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost, "STALE": client.ErrStale, "BUSY": client.ErrBusy,
-		"BADID": client.ErrBadID, "NOPERM": client.ErrNoPerm, "NOROW": client.ErrNoRow,
+		"BADID": client.ErrBadID, "NOPERM": client.ErrNoPerm, "NOROW": client.ErrNoRow, "WRONGTYPE": client.ErrWrongType,
 	} {
 		if errors.Is(err, sentinel) {
 			return code
@@ -380,6 +395,9 @@ func codeOf(err error) string {
 	}
 	if errors.Is(err, client.ErrUnavailable) {
 		return "UNAVAILABLE"
+	}
+	if refusal, ok := errors.AsType[*client.ServerError](err); ok && refusal.Prefix == "ERR" {
+		return "ERR"
 	}
 	return err.Error()
 }

@@ -109,6 +109,8 @@ func (r *relay) slots() []byte {
 
 func appendValue(dst []byte, v resp.Value) []byte {
 	switch v.Kind {
+	case resp.Int:
+		return resp.AppendInt(dst, v.Int)
 	case resp.Simple:
 		return resp.AppendSimple(dst, string(v.Text))
 	case resp.Error:

@@ -1,14 +1,15 @@
 // Larkspur books flights through six small services, on different
-// servers of a two-region Waypoint cluster. A booking begins in a browser, and ends in
+// servers of a three-region Waypoint cluster. A booking begins in a browser, and ends in
 // a queue's worker, which gets each message twice. It runs the bookings twice: with the
-// token dropped at the queue, and with it carried all the way.
+// token dropped at the queue, and with it carried all the way. Then buyers in every
+// region race for a last seat.
 //
 // Run it from a checkout, with Go and Node.js installed:
 //
 //	go run ./examples/larkspur
 //
 // The seat service also needs Python 3.11, as python3 or in $PYTHON.
-// services.go, payment/payment.mjs and seats/seats.py are the parts to copy from.
+// services.go, lastseat.go, payment/payment.mjs and seats/seats.py are the parts to copy from.
 package main
 
 import (
@@ -39,7 +40,7 @@ func main() {
 }
 
 func run(ctx context.Context, out io.Writer) error {
-	fmt.Fprintln(out, "Building, and starting two regions of three servers...")
+	fmt.Fprintln(out, "Building, and starting three regions of three servers...")
 	var stage stage
 	defer stage.close()
 	if err := stage.open(ctx); err != nil {
@@ -67,7 +68,7 @@ func run(ctx context.Context, out io.Writer) error {
 			return errors.New("a booking that carried its token read a stale fare; that is a bug in Waypoint")
 		}
 	}
-	return nil
+	return sellLastSeat(ctx, out, &stage)
 }
 
 // book plays a customer, and reports whether the charge matched the quote.

@@ -16,7 +16,10 @@ func TestEveryChargeIsRightWithTheToken(t *testing.T) {
 	if os.Getenv("TEST_PYTHON") != "" && strings.Contains(out.String(), "Leaving out") {
 		t.Errorf("the Python service did not run:\n%s", &out)
 	}
-	for _, want := range []string{"were wrong with the token off", "on-5: quoted $399, charged $399", "0 of 5 charges were wrong with the token on"} {
+	for _, want := range []string{
+		"were wrong with the token off", "on-5: quoted $399, charged $399", "0 of 5 charges were wrong with the token on",
+		"12 buyers in 3 regions asked for the last seat at once, and 1 got it",
+	} {
 		if err != nil || !strings.Contains(out.String(), want) {
 			t.Fatalf("got %v, and want %q in:\n%s", err, want, &out)
 		}

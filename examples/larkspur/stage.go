@@ -22,10 +22,13 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
+var regions = []string{"us-east", "us-west", "eu-west"}
+
 // stage is what the services run on: the cluster, its clients, and the Node.js and
 // Python processes. In a real system, deployment provides all this.
 type stage struct {
-	caches     []*client.Client // of the three servers in the east, and one in the west
+	caches     []*client.Client // of the three servers in the east, and one in each other region
+	regional   []*client.Client // one for each of regions
 	west       []string         // the addresses of its three servers
 	paymentURL string
 	seatsURL   string        // empty without Python
@@ -66,7 +69,7 @@ func (s *stage) open(ctx context.Context) error {
 	}
 	s.oneWay = cluster.RTT("us-east", "us-west") / 2
 	s.west = cluster.Addrs("us-west")
-	for _, addr := range append(cluster.Addrs("us-east"), s.west[0]) {
+	for _, addr := range append(cluster.Addrs("us-east"), s.west[0], cluster.Addrs("eu-west")[0]) {
 		cache, err := client.Dial(ctx, client.Options{Addrs: []string{addr}})
 		if err != nil {
 			return err
@@ -74,6 +77,7 @@ func (s *stage) open(ctx context.Context) error {
 		s.onClose(func() { _ = cache.Close() })
 		s.caches = append(s.caches, cache)
 	}
+	s.regional = s.caches[2:]
 	here := filepath.Join(root, "examples", "larkspur")
 	if s.paymentURL, err = s.start(exec.CommandContext(ctx, "node", filepath.Join(here, "payment", "payment.mjs"), s.west[1])); err != nil {
 		return err
@@ -90,7 +94,7 @@ func (s *stage) open(ctx context.Context) error {
 
 func (s *stage) startCluster(ctx context.Context, binary, dir string) (*clusterfile.File, error) {
 	var log bytes.Buffer
-	dev := exec.Command(binary, "dev", "--regions", "2", "--nodes", "3", "--dir", dir)
+	dev := exec.Command(binary, "dev", "--regions", "3", "--nodes", "3", "--dir", dir)
 	dev.Stdout, dev.Stderr = &log, &log
 	if err := dev.Start(); err != nil {
 		return nil, err
@@ -139,15 +143,16 @@ func (s *stage) deploy(ctx context.Context, carry bool) *larkspur {
 	l.publish = func(m message) {
 		time.AfterFunc(s.oneWay, func() { l.billed <- errors.Join(l.billing(ctx, m), l.billing(ctx, m)) })
 	}
-	serve := func(handler http.Handler) string {
-		server := httptest.NewServer(handler)
-		s.onClose(server.Close)
-		return server.URL
-	}
-	l.pricingURL = serve(l.pricing())
-	l.receiptsURL = serve(l.receipts())
-	l.storefrontURL = serve(l.storefront())
+	l.pricingURL = s.serve(l.pricing())
+	l.receiptsURL = s.serve(l.receipts())
+	l.storefrontURL = s.serve(l.storefront())
 	return l
+}
+
+func (s *stage) serve(handler http.Handler) (url string) {
+	server := httptest.NewServer(handler)
+	s.onClose(server.Close)
+	return server.URL
 }
 
 // westShows reports whether a new session finds the key on every server in the west.

@@ -1,4 +1,5 @@
 import { Fallbacks, needsCache } from "./bypass.js";
+import { Decisions } from "./decisions.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
@@ -7,13 +8,14 @@ import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
 import { MESSAGE_HEADER, type MessageId } from "./message.js";
 import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
+import type { Reply } from "./resp.js";
 import { enableAmbient, notAmbient } from "./scope.js";
 import type { Argument } from "./server.js";
 import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
 import { type Warmed, Warmer, type WarmLoader, type WarmOptions } from "./warm.js";
-import { checkChanges, checkedTtl, checkKey, checkKeys, checkValue, expiry } from "./words.js";
+import { checkChanges, checkCommand, checkedTtl, checkKey, checkKeys, checkValue, expiry, withId } from "./words.js";
 
 export type { Options, Stats };
 
@@ -67,7 +69,7 @@ interface Shared extends Home {
 }
 
 /** Talks to the servers of the nearest region that can serve a call. Make calls through a handle: `using(session)`, or `request.cache`. */
-export class Client {
+export class Client extends Decisions {
   readonly #shared: Shared;
   readonly #merger: Merger;
   readonly #session: Session | undefined;
@@ -77,6 +79,7 @@ export class Client {
     private readonly options: Pick<Options, "trace" | "severalClusters" | "ambient">,
     handle?: { shared: Shared; session: Session },
   ) {
+    super();
     const severalClusters = options.severalClusters === true;
     this.#shared = handle?.shared ?? { region, severalClusters, merger: new Merger(region, severalClusters, options.trace), fallbacks: new Fallbacks() };
     this.#merger = this.#shared.merger;
@@ -169,6 +172,16 @@ export class Client {
     const ops = changes.flatMap(({ key, value, ...options }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry(options)]));
     const ttlMs = Math.min(...changes.map((change) => (change.value === null ? undefined : ttlOf(change)) ?? Infinity));
     await this.#call("WP.ATOMIC", [], ops, { write: { id, ttlMs } });
+  }
+
+  async do(key: string, command: readonly Argument[], { id }: IdOptions = {}): Promise<Reply> {
+    checkCommand(command);
+    return unlessFailed(await this.#call("WP.DO", [key], command, { write: { id } }));
+  }
+
+  async read(key: string, command: readonly Argument[]): Promise<Reply> {
+    checkCommand(command);
+    return unlessFailed(await this.#call("WP.READ", [key], command));
   }
 
   /**
@@ -292,7 +305,7 @@ export class Client {
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
-  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick = false }: CallOptions = {}): Promise<Value[]> {
+  async #call(name: string, before: readonly (string | Buffer)[], after: readonly Argument[] = [], { write, quick = false }: CallOptions = {}): Promise<Value[]> {
     const { session } = this;
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
     this.#noteUse(session);
@@ -303,7 +316,7 @@ export class Client {
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
-    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed });
+    const running = write?.id ? this.#run(name, withId(name, args, write.id.text), patience) : this.#run(name, args, patience, write && { ...write, lapsed });
     const reply = await running.catch(failIn(session));
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
@@ -319,6 +332,11 @@ export class Client {
 
 /** The `fetch` of a handle, or of a client with the option `ambient`. */
 export const sessionFetch = (cache: Handle): typeof fetch => cache.fetch;
+
+function unlessFailed([reply = null]: Reply[]): Reply {
+  if (reply instanceof WaypointError) throw reply;
+  return reply;
+}
 
 function ttlOf({ ttlMs }: WriteOptions): number | undefined {
   return ttlMs === undefined ? undefined : checkedTtl(ttlMs);

@@ -8,6 +8,7 @@ import type { Route } from "./route.js";
 import type { Server } from "./server.js";
 import { bytesOf, isLarge } from "./sizes.js";
 import type { Wait } from "./trace.js";
+import { withId } from "./words.js";
 
 /** Each copy leaves this many times as long after the oldest as the last did. */
 const COPY_SPACING = 1.5;
@@ -134,7 +135,7 @@ export class Delivery {
     const id = (this.#id = this.#nextId());
     this.#nextId = () => id;
     const [name, args] = (id?.lapsed && this.request.write?.lapsed) || [this.request.name, this.request.args];
-    const words = id ? [name, ...args, "ID", id.text] : [name, ...args];
+    const words = [name, ...(id ? withId(name, args, id.text) : args)];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
     if (this.#needsRation) {
       const ration = this.rations.after(this.#copies.size);

@@ -1,7 +1,7 @@
 import type { Argument, Reply } from "./resp.js";
 import type { Server } from "./server.js";
 
-const WRITES = new Set(["WP.SET", "WP.DEL", "WP.ATOMIC", "WP.FILL"]);
+const WRITES = new Set(["WP.SET", "WP.DEL", "WP.ATOMIC", "WP.DO", "WP.FILL"]);
 /** For how long after home refused. */
 const READS_FOLLOW_MS = 1000;
 const WRITES_FOLLOW_MS = 10_000;

@@ -2,7 +2,7 @@
 // that no write was made only if every copy was refused.
 import { WaypointError } from "./errors.js";
 
-export const WRITES: ReadonlySet<string> = new Set(["WP.SET", "WP.DEL", "WP.ATOMIC"]);
+export const WRITES: ReadonlySet<string> = new Set(["WP.SET", "WP.DEL", "WP.ATOMIC", "WP.DO"]);
 /** How long a refused write waits for its other copies. They may yet succeed, or be refused too. */
 export const COPY_PATIENCE_MS = 500;
 

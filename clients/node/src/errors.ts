@@ -4,7 +4,7 @@ export class WaypointError extends Error {
 
   /**
    * @param code A server's error prefix (TRYAGAIN, BUSY, BADID, BADTOKEN, LOST,
-   * OOM, STALE, NOPERM, ERR), or the client's own: NOSESSION, NOTOKEN, UNAVAILABLE, INVALID, CLOSED.
+   * OOM, STALE, NOPERM, WRONGTYPE, ERR), or the client's own: NOSESSION, NOTOKEN, UNAVAILABLE, INVALID, CLOSED.
    */
   constructor(readonly code: string, detail: string) {
     super(`${code} ${detail}`);

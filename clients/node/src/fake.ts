@@ -1,14 +1,26 @@
 import { randomBytes } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
 import { bypassedKeys } from "./bypass.js";
 import { Client } from "./client.js";
 import { ID_LIFE_MS } from "./clock.js";
+import { INCR_WITH_TTL } from "./decisions.js";
 import { WaypointError } from "./errors.js";
+import { runCommand, type State, wrongType } from "./fakecommands.js";
 import { GROUP_PREFIX } from "./group.js";
 import { STANDBY_LAG_MS } from "./load.js";
 import { MAX_CLUSTERS, openHomes } from "./outlet.js";
 import type { Backend, Options } from "./region.js";
-import type { Argument } from "./server.js";
+import type { Argument, Reply } from "./resp.js";
 import { clusterOf, EVERYWHERE, isMark, NEW, seal, unseal } from "./token.js";
+
+/** Stands in for Lua. `call` runs a command on the script's key, which it omits. If that throws, nothing is changed. */
+export type Script = (call: (...command: Argument[]) => Reply, args: Argument[]) => Reply;
+
+const incrWithTtl: Script = (call, [by, ttlMs]) => {
+  call("INCRBY", by!);
+  call("PEXPIRE", ttlMs!, "NX");
+  return call("GET");
+};
 
 /**
  * A cache for unit tests, which needs no cluster. It is as stale as Waypoint is allowed to be: a session sees
@@ -29,6 +41,11 @@ export class FakeClient extends Client {
   /** Shows the writes so far to every session, as replication does in time. */
   settle(): void {
     this.#model.settled = this.#model.writes.length;
+  }
+
+  /** Has the fake, which cannot run Lua, call a function in place of the script with this source. */
+  define(source: string, script: Script): void {
+    this.#model.scripts.set(source, script);
   }
 
   /** Lets time pass for TTLs. Nothing expires otherwise. */
@@ -56,6 +73,8 @@ interface Write {
   losesTo?: number[];
   /** Is set for a cached absence, to its generation. */
   noRow?: string;
+  /** Stands in place of the value of a hash or a set. */
+  collection?: Map<string, string> | Set<string>;
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -74,6 +93,9 @@ class Model implements Backend {
   readonly #stamps = new Map<string, Pick<Write, "dated" | "at">>();
   /** The replies to writes with a message's ID. */
   readonly #delivered = new Map<string, string>();
+  /** What each decision answered, and the place of the last write of its key by then. */
+  readonly #receipts = new Map<string, [reply: Reply, place: number]>();
+  readonly scripts = new Map([[INCR_WITH_TTL, incrWithTtl]]);
 
   get now(): number {
     return performance.timeOrigin + performance.now();
@@ -97,11 +119,8 @@ class Model implements Backend {
     if (tokenAt < 0 || args.at(-2) !== "ID" || !/^[\w.-]+\+\d+$/.test(String(args.at(-1)))) return this.#answer(name, args);
     // A redelivered message's write only adds the first one to its session.
     const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
-    const [stamps, stepText] = String(args.at(-1)).split("+");
-    const [words, message] = [args.slice(0, -2), stamps!.split(".").find((stamp) => this.#stamps.has(stamp))];
-    if (!message) throw new WaypointError("BADID", "the message has no stamp from this cluster");
+    const [words, [message, stepText]] = [args.slice(0, -2), this.#messageOf(args.at(-1))];
     const { dated, at } = this.#stamps.get(message)!;
-    if (this.elapsed - at > ID_LIFE_MS) throw new WaypointError("BADID", "the ID is too old");
     const keys = name === "WP.ATOMIC" ? [...changes(words.slice(1))].map(([, key]) => String(key)) : [String(words[0])];
     const [step, known] = [Number(stepText), this.#pastOf(args[tokenAt])];
     const later = (key: string) => this.#laterThan(message, step, key);
@@ -119,6 +138,53 @@ class Model implements Backend {
       for (const each of made) each.losesTo = later(each.key);
     }
     return this.#tokenOf(known | this.#pastOf(this.#delivered.get(write)));
+  }
+
+  #messageOf(id: Argument | undefined): [message: string, step: string] {
+    const [stamps = "", step = ""] = String(id).split("+");
+    const message = stamps.split(".").find((stamp) => this.#stamps.has(stamp));
+    if (!message) throw new WaypointError("BADID", "the message has no stamp from this cluster");
+    if (this.elapsed - this.#stamps.get(message)!.at > ID_LIFE_MS) throw new WaypointError("BADID", "the ID is too old");
+    return [message, step];
+  }
+
+  /** The fake is the key's home, so a decision sees every write of the key. */
+  #decideOnce(key: string, token: Argument | undefined, words: Argument[]): unknown {
+    const id = words[0] === "ID" ? JSON.stringify([key, this.#messageOf(words.splice(0, 2)[1])]) : "";
+    const [reply, place] = this.#receipts.get(id) ?? this.#decide(key, words);
+    if (id) this.#receipts.set(id, [reply, place]);
+    // What that write depends on is among those before it.
+    return [this.#tokenOf(this.#withSettled(this.#pastOf(token)) | ((1n << BigInt(place + 1)) - 1n)), reply];
+  }
+
+  #decide(key: string, [name, ...args]: Argument[]): [reply: Reply, place: number] {
+    const place = this.#newest(key, EVERY_WRITE);
+    const state = this.#state(place);
+    const call = (...command: Argument[]) => runCommand(state, command, true);
+    const reply = String(name).toUpperCase() === "EVAL" ? this.#script(String(args[0]))(call, args.slice(1)) : call(name!, ...args);
+    if (isDeepStrictEqual(state, this.#state(place))) return [reply, place];
+    const { value, ttlMs } = state;
+    const write = this.#newWrite(key, typeof value === "string" ? Buffer.from(value, "latin1") : undefined, ["PX", ttlMs]);
+    if (value && typeof value === "object") write.collection = value;
+    return [reply, this.writes.push(write) - 1];
+  }
+
+  #script(source: string): Script {
+    const script = this.scripts.get(source);
+    if (!script) throw new WaypointError("ERR", "the fake runs no Lua; give it a function for this script with define");
+    return script;
+  }
+
+  /** A copy of what a write has left. */
+  #state(place: number): State {
+    const write = this.writes[place];
+    const value = structuredClone(this.#collection(place)) ?? this.#value(place)?.toString("latin1") ?? null;
+    return { value, ttlMs: write && value !== null ? write.expires - this.elapsed : Infinity };
+  }
+
+  #collection(place: number): Write["collection"] {
+    const write = this.writes[place];
+    return write && write.expires > this.elapsed ? write.collection : undefined;
   }
 
   #pin(text: string, header: string): string {
@@ -157,6 +223,7 @@ class Model implements Backend {
       case "WP.MGET": {
         const past = this.#afterReading(args.slice(0, -1), args.at(-1));
         const places = args.slice(0, -1).map((key) => this.#newest(String(key), past));
+        if (name === "WP.GET" && this.#collection(places[0]!)) throw wrongType();
         const grouped = args.some((key) => String(key).startsWith(GROUP_PREFIX));
         const row = (place: number) => (grouped && this.writes[place]?.madeAt ? null : this.#row(place));
         return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? row(place) : this.#value(place)))];
@@ -164,6 +231,7 @@ class Model implements Backend {
       case "WP.LOAD": {
         const past = this.#afterReading([key], args[1]);
         const seen = this.#newest(key, past);
+        if (this.#collection(seen)) throw wrongType();
         const [value, w] = [this.#row(seen), this.writes[seen]];
         const noRow = w && w.expires > this.elapsed ? w.noRow : undefined;
         const generation = String(option(args.slice(2), "GROUP") ?? "");
@@ -172,6 +240,12 @@ class Model implements Backend {
         if (value && w?.madeAt) return [this.#tokenOf(past), value, Buffer.from("WRITTEN")];
         const hit = value !== null && String(value).startsWith(generation);
         return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from((needsPrimary ? "!" : "") + this.#ticket(key, seen))];
+      }
+      case "WP.DO":
+        return this.#decideOnce(key, args[1], args.slice(2));
+      case "WP.READ": {
+        const past = this.#afterReading([key], args[1]);
+        return [this.#tokenOf(past), runCommand(this.#state(this.#newest(key, past)), args.slice(2), false)];
       }
       case "WP.SET":
         return this.#write(args[2], this.#newWrite(key, args[1], args.slice(3)));
@@ -314,7 +388,7 @@ const EVERY_WRITE = -1n;
 /** Begins a token in a format that no release will use. The fake's name follows. */
 const FAKE = Buffer.of(0xff, 0, 0, 0);
 /** Where a command has its token, if not at the end. */
-const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.SYNC": 0, "WP.DEL": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
+const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.SYNC": 0, "WP.DEL": 1, "WP.DO": 1, "WP.READ": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
 
 const begins = (body: Buffer, start: Buffer) => body.subarray(0, start.length).equals(start);
 

@@ -1,11 +1,13 @@
 export { type Change, Client, type IdOptions, type Options, type PageOptions, type RevisionOptions, type RowOptions, type Stats, type WriteOptions } from "./client.js";
 export { type Handle, sessionFetch } from "./client.js";
+export type { ExpireOptions } from "./decisions.js";
 export { WaypointError } from "./errors.js";
-export { FakeClient } from "./fake.js";
+export { FakeClient, type Script } from "./fake.js";
 export type { Group, Loaded, Revision, Source } from "./load.js";
 export { MESSAGE_HEADER, MessageId, messageHeaders } from "./message.js";
 export { middleware, type MiddlewareOptions, sessionOf } from "./middleware.js";
 export { requestHeaders } from "./outgoing.js";
+export type { Argument, Reply } from "./resp.js";
 export { HEADER, type MessageHeaders, Session } from "./session.js";
 export { expressSessions, type StoreOptions } from "./store.js";
 export { type Call, spans, type Tracer } from "./trace.js";

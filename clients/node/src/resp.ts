@@ -2,8 +2,8 @@
 import { WaypointError } from "./errors.js";
 
 export type Argument = string | number | Buffer;
-/** A string is a status, such as OK. Tokens and values are Buffers. */
-export type Reply = Buffer | string | number | null | WaypointError | Reply[];
+/** A string is a status, such as OK. Tokens and values are Buffers. An integer is a bigint only if a number cannot hold it. */
+export type Reply = Buffer | string | number | bigint | null | WaypointError | Reply[];
 
 const MAX_LINE = 64 << 10;
 /** No read returns more. */
@@ -51,7 +51,8 @@ export class Decoder {
       if (kind === "*" && number > 0) this.#arrays.push({ items: [], length: number });
       else if (kind === "*") this.#add(number === 0 ? [] : null, replies);
       else if (kind === "$") this.#add(number < 0 ? null : data.subarray(end + 1, end + 1 + number), replies);
-      else this.#add(kind === ":" ? number : kind === "+" ? line : refusal(line), replies);
+      else if (kind === ":") this.#add(Number.isSafeInteger(number) ? number : BigInt(line), replies);
+      else this.#add(kind === "+" ? line : refusal(line), replies);
     }
     this.#chunks = at < data.length ? [data.subarray(at)] : [];
     if (this.#missing <= 0 && data.length - at >= MAX_LINE) throw notResp();

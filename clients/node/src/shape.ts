@@ -33,6 +33,9 @@ export function shapeOf(words: readonly Argument[]): Shape {
       return read(words.length - 1);
     case "WP.LOAD":
       return read(3);
+    case "WP.DO":
+    case "WP.READ":
+      return (reply) => Array.isArray(reply) && reply.length === 2 && isToken(reply[0]!);
     case "TIME":
       return (reply) => isList(2, reply);
     case "CLUSTER":

@@ -6,7 +6,10 @@ const REMEMBERED = 4096;
 /** About how many bytes a command's words, or a reply's values, take. */
 export function bytesOf(parts: readonly (Argument | Reply)[]): number {
   let bytes = 0;
-  for (const part of parts) if (typeof part === "string" || Buffer.isBuffer(part)) bytes += part.length;
+  for (const part of parts) {
+    if (typeof part === "string" || Buffer.isBuffer(part)) bytes += part.length;
+    else if (Array.isArray(part)) bytes += bytesOf(part);
+  }
   return bytes;
 }
 

@@ -5,6 +5,8 @@ import type { Argument } from "./server.js";
 
 const MAX_KEY_BYTES = 4096;
 const MAX_VALUE_BYTES = 4 << 20;
+const MAX_COMMAND_BYTES = (2 << 20) + (64 << 10);
+const MAX_COMMAND_ARGS = 16_384;
 export const MAX_KEYS = 4096;
 /** A thousand years. */
 const MAX_TTL_MS = 1000 * 366 * 86_400_000;
@@ -19,10 +21,12 @@ export function rowBytes(value: string | Uint8Array): Buffer {
   return bytes;
 }
 
-export function checkKey(key: unknown): number {
-  // UTF-8 has no form for half of a surrogate pair, so keys that differ only in that would be one key.
-  if (typeof key === "string" && /\p{Surrogate}/u.test(key)) throw new WaypointError("INVALID", "a key has half of a surrogate pair, as when a string is cut through an emoji");
-  return sizeOf("key", key, MAX_KEY_BYTES);
+export const checkKey = (key: unknown): number => sizeOf("key", wellFormed("a key", key), MAX_KEY_BYTES);
+
+/** UTF-8 has no form for half of a surrogate pair, so names that differ only in that would be one name. */
+function wellFormed(what: string, text: unknown): unknown {
+  if (typeof text === "string" && /\p{Surrogate}/u.test(text)) throw new WaypointError("INVALID", `${what} has half of a surrogate pair, as when a string is cut through an emoji`);
+  return text;
 }
 
 export function checkKeys(keys: readonly unknown[]): void {
@@ -38,6 +42,20 @@ export function checkChanges(changes: readonly { key: unknown; value: unknown }[
       `${changes.length} changes of ${bytes} bytes are over the limit of ${MAX_KEYS} changes and ${MAX_VALUE_BYTES} bytes for an atomic write`,
     );
   }
+}
+
+/** Checks one of Redis's commands. */
+export function checkCommand(words: readonly unknown[]): void {
+  if (!Array.isArray(words) || words.length === 0) throw new WaypointError("INVALID", "a command is an array of its name and its arguments");
+  const bytes = words.reduce((sum: number, word) => sum + checkValue(Number.isFinite(word) ? String(word) : wellFormed("an argument", word)), 0);
+  if (words.length > MAX_COMMAND_ARGS + 1 || bytes > MAX_COMMAND_BYTES) {
+    throw new WaypointError("INVALID", `${words.length - 1} arguments of ${bytes} bytes are over the limit of ${MAX_COMMAND_ARGS} and ${MAX_COMMAND_BYTES} bytes`);
+  }
+}
+
+/** A decision's ID comes before the command that it carries. */
+export function withId(name: string, args: readonly Argument[], id: string): Argument[] {
+  return name === "WP.DO" ? [...args.slice(0, 2), "ID", id, ...args.slice(2)] : [...args, "ID", id];
 }
 
 export function expiry({ ttlMs }: { ttlMs?: number }): Argument[] {

@@ -4,13 +4,14 @@ import type { AddressInfo } from "node:net";
 import { createInterface } from "node:readline";
 import { Readable } from "node:stream";
 import { json } from "node:stream/consumers";
-import { Client, type Handle, MessageId, middleware, Session, sessionOf, WaypointError } from "../src/index.js";
+import { Client, type ExpireOptions, FakeClient, type Handle, MessageId, middleware, Session, sessionOf, WaypointError } from "../src/index.js";
 
 interface Step {
   op: string;
   key: string;
   keys: string[];
   value: string;
+  args: string[];
   ttlMs: number;
   lagMs: number;
   waitMs?: number;
@@ -46,10 +47,45 @@ async function rows(url: string, keys: string[]) {
   return new Map(keys.map((key) => [key, { value }]));
 }
 
-async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, waitMs, absentMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
+function typedCall(cache: Handle, name: string, key: string, args: string[], options: { ttlMs?: number; id?: MessageId }): Promise<unknown> {
+  const [a = "", b = ""] = args;
+  const calls: Record<string, () => Promise<unknown>> = {
+    do: () => cache.do(key, args, options),
+    read: () => cache.read(key, args),
+    eval: () => cache.eval(key, a, args.slice(1), options),
+    setIfAbsent: () => cache.setIfAbsent(key, a, options),
+    setIfPresent: () => cache.setIfPresent(key, a, options),
+    getOrSet: () => cache.getOrSet(key, a, options),
+    compareAndSet: () => cache.compareAndSet(key, a, b, options),
+    compareAndDel: () => cache.compareAndDel(key, a, options),
+    getSet: () => cache.getSet(key, a, options),
+    getDel: () => cache.getDel(key, options),
+    incr: () => cache.incr(key, Number(a), options),
+    expire: () => cache.expire(key, options.ttlMs!, { when: args[0] as ExpireOptions["when"] }),
+    persist: () => cache.persist(key, options),
+    hset: () => cache.hset(key, Object.fromEntries(args.flatMap((field, i) => (i % 2 ? [] : [[field, args[i + 1]!]]))), options),
+    hsetIfAbsent: () => cache.hsetIfAbsent(key, a, b, options),
+    hincr: () => cache.hincr(key, a, Number(b), options),
+    hdel: () => cache.hdel(key, args, options),
+    hget: () => cache.hget(key, a),
+    hgetAll: () => cache.hgetAll(key),
+    sadd: () => cache.sadd(key, args, options),
+    srem: () => cache.srem(key, args, options),
+    sismember: () => cache.sismember(key, a),
+    smembers: () => cache.smembers(key),
+  };
+  return calls[name]!();
+}
+
+function showResult(result: unknown): string {
+  if (result instanceof Map) return showResult(new Set([...result].map((pair) => pair.join(":"))));
+  return String(result instanceof Set ? [...result].sort() : (result ?? "nil"));
+}
+
+async function run(cache: Handle, { op, key, keys, value, args, ttlMs, lagMs, waitMs, absentMs, url, group, revision, headers, steps, step }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined, waitMs, absentTtlMs: absentMs };
   const standbyLagMs = () => (lagMs < 0 ? Promise.reject(new Error("the standby is down")) : lagMs);
-  const id = headers && ["set", "del", "atomic"].includes(op) ? new MessageId(headers, step) : undefined;
+  const id = headers && ["set", "del", "atomic", "decide"].includes(op) ? new MessageId(headers, step) : undefined;
   switch (op) {
     case "get":
       return show(await cache.get(key));
@@ -81,6 +117,8 @@ async function run(cache: Handle, { op, key, keys, value, ttlMs, lagMs, waitMs, 
       return (await cache.fetch(url, { method: "POST", body: value })).text();
     case "wait":
       return (await fetch(url)).text();
+    case "decide":
+      return showResult(await typedCall(cache, value, key, args, { ...options, id }));
     case "sync":
       return cache.sync();
     case "publish":
@@ -111,10 +149,18 @@ const linesOf = (body: AsyncIterable<Uint8Array>) => createInterface({ input: Re
 
 const caches = new Map<string, Client>();
 
+async function connect(addrs: string[]): Promise<Client> {
+  const [kind, ...rest] = addrs;
+  if (kind !== "fake") return Client.connect(kind === "several" ? { addrs: rest, severalClusters: true } : kind === "patient" ? { addrs: rest, fallbackAfterMs: 5000 } : { addrs });
+  const fake = new FakeClient();
+  fake.define("return redis.call('DECRBY',KEYS[1],ARGV[1])", (call, args) => call("DECRBY", ...args));
+  return fake;
+}
+
 async function runProgram({ cache: addrs, steps }: Program, request: IncomingMessage, response: ServerResponse): Promise<string> {
   const results: string[] = [];
   try {
-    const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : addrs[0] === "patient" ? { addrs: addrs.slice(1), fallbackAfterMs: 5000 } : { addrs }));
+    const cache = caches.get(addrs.join()) ?? (await connect(addrs));
     caches.set(addrs.join(), cache);
     const handle = cache.using(sessionOf(request));
     for (const step of steps) {

@@ -6,6 +6,7 @@
 import asyncio
 import json
 import logging
+import re
 import socket
 import sys
 from collections.abc import AsyncIterator, Iterator
@@ -25,6 +26,7 @@ import waypoint.httpx
 import waypoint.requests
 import waypoint.wsgi
 from waypoint import AsyncClient, Change, Client, MessageId, Session, Source, WaypointError
+from waypoint.testing import Fake
 
 Step = dict[str, Any]
 
@@ -85,9 +87,35 @@ def options(addrs: tuple[str, ...]) -> dict[str, Any]:
     return {"addrs": addrs[1:], "several_clusters": True} if addrs[0] == "several" else {"addrs": addrs}
 
 
+def fake() -> Fake:
+    made = Fake()
+    made.define("return redis.call('DECRBY',KEYS[1],ARGV[1])", lambda call, args: call("DECRBY", *args))
+    return made
+
+
+def typed_call(client: Client | AsyncClient, step: Step) -> Any:
+    name = re.sub("(?=[A-Z])", "_", step["value"].replace("Del", "Delete").replace("All", "all")).lower()
+    args, named = step["args"], {"ttl": step["ttlMs"] / 1000, "write_id": write_id(step)}
+    if name == "hset":
+        args = [dict(zip(args[::2], args[1::2], strict=True))]
+    elif name == "expire" and args:
+        named["when"] = args.pop().replace("Ttl", "_ttl")
+    elif name.endswith("incr"):
+        args[-1] = int(args[-1])
+    return getattr(client, name)(step["key"], *args, **{option: value for option, value in named.items() if value})
+
+
+def show_result(result: Any) -> str:
+    if isinstance(result, dict):
+        result = {f"{field}:{value.decode()}" for field, value in result.items()}
+    if isinstance(result, set):
+        return ",".join(sorted(result))
+    return json.dumps(result) if isinstance(result, int) else show(result)
+
+
 @cache
 def blocking(*addrs: str) -> tuple[Client, requests.Session]:
-    client = Client(**options(addrs))
+    client = fake().client if addrs == ("fake",) else Client(**options(addrs))
     return client, waypoint.requests.session(client)
 
 
@@ -151,6 +179,8 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
             return services.post(step["url"], data=step["value"].encode()).text
         case "wait":
             return requests.get(step["url"]).text
+        case "decide":
+            return show_result(typed_call(client, step))
         case "sync":
             client.sync()
         case "publish":
@@ -168,7 +198,7 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
 
 @cache
 def asynchronous(*addrs: str) -> tuple[AsyncClient, httpx.AsyncClient]:
-    client = AsyncClient(**options(addrs))
+    client = fake().async_client if addrs == ("fake",) else AsyncClient(**options(addrs))
     return client, httpx.AsyncClient(
         transport=waypoint.httpx.AsyncTransport(client), follow_redirects=True, timeout=None
     )
@@ -241,6 +271,8 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             return (await services.post(step["url"], content=step["value"])).text
         case "wait":
             return (await load()).decode()
+        case "decide":
+            return show_result(await typed_call(client, step))
         case "sync":
             await client.sync()
         case "publish":

@@ -2,6 +2,7 @@ import asyncio
 import pickle
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
@@ -66,7 +67,7 @@ def test_constant_default_replaces_no_write(cache: Any) -> None:
 
 def test_what_cannot_be_right_raises_and_changes_nothing(cache: Any) -> None:
     cache.set("seats", 1000)
-    for method in ("add", "incr", "decr", "incr_version", "decr_version", "touch", "clear"):
+    for method in ("incr_version", "decr_version", "clear"):
         args = () if method == "clear" else ("seats", 1)
         with fails("UNSUPPORTED"):
             getattr(cache, method)(*args)
@@ -74,6 +75,50 @@ def test_what_cannot_be_right_raises_and_changes_nothing(cache: Any) -> None:
             with fails("UNSUPPORTED"):
                 asyncio.run(getattr(cache, f"a{method}")(*args))
     assert cache.get("seats") == 1000
+
+
+def test_add_stores_only_where_get_would_miss(cache: Any) -> None:
+    assert cache.add("lock", "none", 0) and cache.add("lock", None) and not cache.add("lock", "second", 0)
+    assert not asyncio.run(cache.aadd("lock", "second")) and cache.get("lock", "miss") is None
+    cache.client.set(cache.make_key("forged"), pickle.dumps(1))
+    with pytest.raises(ValueError, match="not found"):
+        cache.incr("forged")
+    assert cache.add("forged", 5) and cache.get("forged") == 5
+
+
+def test_counter_keeps_its_ttl_until_it_is_touched(cache: Any) -> None:
+    def hours_left() -> int:
+        return round(int(cache.client.read(cache.make_key("seats"), "PTTL")) / 3_600_000)
+
+    with pytest.raises(ValueError, match="not found"):
+        cache.incr("seats")
+    assert not cache.touch("seats") and not cache.touch("seats", None) and cache.get_or_set("seats", 10, 3600) == 10
+    assert (cache.incr("seats"), cache.decr("seats", 4), asyncio.run(cache.adecr("seats")), hours_left()) == (
+        11,
+        7,
+        6,
+        1,
+    )
+    assert cache.touch("seats", 7200) and (cache.get("seats"), hours_left()) == (6, 2)
+    assert cache.touch("seats", None) and asyncio.run(cache.atouch("seats", None)) and hours_left() == 0
+    assert cache.touch("seats", 0) and cache.get("seats") is None
+
+
+def test_get_or_set_stores_after_a_counter_has_ended(cache: Any) -> None:
+    assert cache.add("seats", 1) and cache.touch("seats", 0)
+    assert (cache.get_or_set("seats", 5), cache.incr("seats")) == (5, 6)
+
+
+def test_parallel_requests_add_once_and_lose_no_increment(cache: Any) -> None:
+    def request(_: int) -> tuple[bool, int]:
+        with begun.fork():
+            return cache.add("hits", 0), cache.incr("hits")
+
+    cache.delete("hits")
+    begun = Session.current()
+    with ThreadPoolExecutor(4) as threads:
+        added, counts = zip(*threads.map(request, range(20)), strict=True)
+    assert sum(added) == 1 and sorted(counts) == list(range(1, 21))
 
 
 def test_servers_may_be_listed_with_spaces() -> None:

@@ -18,7 +18,18 @@ from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
 from ._warm import Keys, Progress, Warmed, Warmer, WarmLoader
-from ._words import MAX_KEYS, TTL, Value, check_atomic, key_word, px_option, revision_option, ttl_millis, value_word
+from ._words import (
+    MAX_KEYS,
+    TTL,
+    Value,
+    check_atomic,
+    command_words,
+    key_word,
+    px_option,
+    revision_option,
+    ttl_millis,
+    value_word,
+)
 from .errors import WaypointError
 from .session import Past, Session
 
@@ -97,6 +108,13 @@ class Commands:
             # LATE has servers take the values that have ended, since the others must still be written.
             write = Write(shortest / 1000, lapsed=[*words, "LATE"])
             await self._exchange(session, sent, *_identified(words, write, write_id), patience)
+
+    async def do(self, key: str, command: Sequence[Word], write_id: MessageId | None = None) -> Any:
+        own_id, write = _identified([], Write(), write_id)
+        return _unless_failed(*await self._call(["WP.DO", key_word(key)], [*own_id, *command_words(command)], write))
+
+    async def read(self, key: str, command: Sequence[Word]) -> Any:
+        return _unless_failed(*await self._call(["WP.READ", key_word(key)], command_words(command)))
 
     async def invalidate(self, group: str) -> None:
         if not group:
@@ -239,6 +257,12 @@ class Commands:
         session._advance(sent, token.decode())
         await self._merger.after_call(session, patience)
         return values
+
+
+def _unless_failed(reply: Any) -> Any:
+    if isinstance(reply, WaypointError):
+        raise reply
+    return reply
 
 
 def _can_give_up(name: Word, session: Session) -> bool:

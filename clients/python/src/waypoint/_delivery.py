@@ -16,6 +16,7 @@ from ._server import Server, Wait
 from ._shape import command
 from ._sizes import LARGE
 from ._slow import SlowCalls
+from ._words import with_id
 from .errors import WaypointError
 
 _COPY_SPACING = 1.5  # each copy leaves this many times as long after the oldest as the last did
@@ -108,7 +109,7 @@ class Delivery:
     def _send(self, server: Server) -> None:
         words, write, first = self._request.words, self._request.write, not self._size
         if write and self._id:
-            words = [*(write.lapsed if self._id.lapsed else words), "ID", self._id.for_next_copy()]
+            words = with_id(write.lapsed if self._id.lapsed else words, self._id.for_next_copy())
         copy = command(words, self._slow.usual(words) if first else 0)
         [attempt] = server.pool_for(words[0]).send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._size = len(copy.data)

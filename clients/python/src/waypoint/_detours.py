@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from ._io import Word
 from ._server import Server
 
-_WRITES = frozenset({"WP.SET", "WP.DEL", "WP.ATOMIC", "WP.FILL"})
+_WRITES = frozenset({"WP.SET", "WP.DEL", "WP.ATOMIC", "WP.DO", "WP.FILL"})
 _READS_FOLLOW, _WRITES_FOLLOW = 1.0, 10.0  # for how long after home refused
 _REMEMBERED = 16384
 

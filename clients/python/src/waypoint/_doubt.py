@@ -6,7 +6,7 @@ refused.
 
 from .errors import WaypointError
 
-WRITES = frozenset({"WP.SET", "WP.DEL", "WP.ATOMIC"})
+WRITES = frozenset({"WP.SET", "WP.DEL", "WP.ATOMIC", "WP.DO"})
 COPY_PATIENCE = 0.5
 """How long a refused write waits for its other copies. They may yet succeed, or be refused too."""
 

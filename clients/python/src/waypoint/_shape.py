@@ -38,6 +38,8 @@ def _shape_of(words: Sequence[Word]) -> Shape:
             return partial(_is_read, 2)
         case "WP.LOAD":
             return partial(_is_read, 3)
+        case "WP.DO" | "WP.READ":
+            return lambda reply: isinstance(reply, list) and len(reply[1:]) == 1 and _is_token(reply[0])
         case "MGET":
             return partial(_is_list, len(words) - 1)
         case "TIME" | "WP.REGION":

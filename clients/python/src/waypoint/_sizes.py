@@ -23,9 +23,15 @@ class LargeReads:
     def note(self, words: Sequence[Word], reply: Any) -> None:
         if not isinstance(reply, list):
             return
-        if sum(len(value) for value in reply if isinstance(value, bytes)) < LARGE:
+        if _bytes_in(reply) < LARGE:
             self._reads.discard(tuple(words[:2]))
             return
         if len(self._reads) >= _REMEMBERED:
             self._reads = set()
         self._reads.add(tuple(words[:2]))
+
+
+def _bytes_in(reply: list[Any]) -> int:
+    return sum(
+        len(part) if isinstance(part, bytes) else _bytes_in(part) if isinstance(part, list) else 0 for part in reply
+    )

@@ -1,6 +1,7 @@
 """Checks a call's arguments, and turns them into the words of a command."""
 
 import math
+from collections.abc import Sequence
 from datetime import timedelta
 
 from ._io import Word
@@ -11,6 +12,8 @@ TTL = float | timedelta | None
 
 _MAX_KEY_BYTES = 4096
 _MAX_VALUE_BYTES = 4 << 20
+_MAX_COMMAND_BYTES = (2 << 20) + (64 << 10)
+_MAX_COMMAND_ARGS = 16384
 _MAX_TTL = 1000 * 366 * 24 * 3600
 MAX_KEYS = 4096
 
@@ -33,6 +36,20 @@ def _bytes(what: str, text: object, limit: int) -> bytes:
     if len(data) > limit:
         raise WaypointError("INVALID", f"a {what} of {len(data)} bytes is over the limit of {limit}")
     return data
+
+
+def command_words(command: Sequence[Word]) -> list[bytes]:
+    """Those of one of Redis's commands."""
+    words = [b"%d" % word if type(word) is int else _bytes("word", word, _MAX_VALUE_BYTES) for word in command]
+    if not 0 < len(words) <= _MAX_COMMAND_ARGS + 1 or sum(map(len, words)) > _MAX_COMMAND_BYTES:
+        detail = f"a command has a name, and up to {_MAX_COMMAND_ARGS} arguments of {_MAX_COMMAND_BYTES} bytes in all"
+        raise WaypointError("INVALID", detail)
+    return words
+
+
+def with_id(words: Sequence[Word], write_id: str) -> list[Word]:
+    """A decision's ID comes before the command that it carries."""
+    return [*words[:3], "ID", write_id, *words[3:]] if words[0] == "WP.DO" else [*words, "ID", write_id]
 
 
 def check_atomic(changes: int, size: int) -> None:

@@ -11,6 +11,7 @@ from ._asyncio import AsyncIO
 from ._blocking import BlockingIO
 from ._bound import bind
 from ._commands import Call, Change, Commands
+from ._decisions import AsyncDecisions, Decisions
 from ._io import IO, finish
 from ._lease import in_task, in_thread
 from ._load import Group, Source
@@ -108,7 +109,7 @@ class _Base:
         return self
 
 
-class Client(_Base):
+class Client(_Base, Decisions):
     """Talks to the servers of the nearest region that can serve a call. Threads may share it."""
 
     _io = BlockingIO
@@ -263,7 +264,7 @@ class Client(_Base):
         self.close()
 
 
-class AsyncClient(_Base):
+class AsyncClient(_Base, AsyncDecisions):
     """Client for asyncio, with the same calls. A write that is cancelled may or may not take effect."""
 
     _io = AsyncIO

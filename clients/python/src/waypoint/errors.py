@@ -6,8 +6,8 @@ _RETRYABLE = frozenset({"TRYAGAIN", "CLUSTERDOWN", "LOADING", "BUSY", "UNAVAILAB
 class WaypointError(Exception):
     """Any failure of a Waypoint call.
 
-    The code is a server's error prefix (TRYAGAIN, BUSY, BADID, BADTOKEN, LOST, OOM, STALE, NOPERM, ERR), or the
-    client's own: NOSESSION, NOTOKEN, LATEWRITE, UNAVAILABLE, UNSUPPORTED, INVALID, CLOSED.
+    The code is a server's error prefix (TRYAGAIN, BUSY, BADID, BADTOKEN, LOST, OOM, STALE, NOPERM, WRONGTYPE, ERR),
+    or the client's own: NOSESSION, NOTOKEN, LATEWRITE, UNAVAILABLE, UNSUPPORTED, INVALID, CLOSED.
     """
 
     def __init__(self, code: str, detail: str) -> None:

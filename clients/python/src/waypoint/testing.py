@@ -1,17 +1,20 @@
 """A fake cache for unit tests, which needs no cluster."""
 
+import copy
 import itertools
 import math
 import os
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
 from ._bypass import bypassed_keys
 from ._clock import ID_LIFE
 from ._commands import Commands
+from ._decisions import INCR_WITH_TTL
+from ._fake_commands import Collection, Key, wrong_type
 from ._group import GROUP_PREFIX
 from ._io import Word
 from ._load import STANDBY_LAG
@@ -20,6 +23,9 @@ from ._server import Wait
 from ._token import ALL, NEW, is_mark, is_region_mark, seal, unseal
 from .client import AsyncClient, Client
 from .errors import WaypointError
+
+Script = Callable[[Callable[..., Any], list[bytes]], Any]
+"""Stands in for Lua. It is given a function that runs a command on its key, which that omits, and its arguments."""
 
 
 class Fake:
@@ -39,6 +45,10 @@ class Fake:
     def settle(self) -> None:
         """Shows the writes so far to every session, as replication does in time."""
         self._model.settled = (1 << len(self._model.writes)) - 1
+
+    def define(self, source: str, script: Script) -> None:
+        """Has the fake, which cannot run Lua, call a function in place of the script with this source."""
+        self._model.scripts[source.encode()] = script
 
     def advance(self, seconds: float) -> None:
         """Lets time pass for TTLs. Nothing expires otherwise."""
@@ -62,6 +72,7 @@ class _Write(NamedTuple):
     step: int = 0
     loses_to: int = 0  # the writes that came before a message's, and were made after it
     no_row: Word | None = None  # the generation of a cached absence
+    collection: Collection | None = None  # stands in place of the value of a hash or a set
 
 
 _EVERY_WRITE = -1
@@ -87,6 +98,8 @@ class _Model:
         self._messages: dict[str, _Message] = {}  # by their stamps
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
+        self._receipts: dict[tuple[Word, _Message, int], tuple[Any, int]] = {}  # what `_decide` gave for such IDs
+        self.scripts: dict[Word, Script] = {INCR_WITH_TTL.encode(): _incr_with_ttl}
         self._lock = threading.Lock()
         _models.add(self)
 
@@ -126,6 +139,13 @@ class _Model:
             match words:
                 case ["WP.SET" | "WP.DEL" | "WP.ATOMIC", *_, "ID", str(write_id)]:
                     reply: Any = self._answer_once(words[:-2], write_id)
+                case ["WP.DO", key, sent, *command]:
+                    reply = self._decide_once(key, self._past(sent), command)
+                case ["WP.READ", key, sent, *command]:
+                    past = self._after_reading([key], sent)
+                    reply = [self._token(past), self._state(self._newest(key, past)).call(*command, may_write=False)]
+                case ["WP.GET" | "WP.LOAD", key, sent, *_] if self._collection(self._newest(key, self._past(sent))):
+                    raise wrong_type()
                 case _:
                     reply = self._answer(words)
         # Keys and values are bytes, so the token is the first text. Other fakes' parts of it come back.
@@ -171,6 +191,39 @@ class _Model:
                 for made in self.writes[first:]
             ]
         return self._token(known | self._past(self._delivered[write].decode()))
+
+    def _decide_once(self, key: Word, past: int, command: Sequence[Word]) -> list[Any]:
+        if command[0] == "ID":
+            write_id = (key, *self._message(str(command[1])))
+            reply, place = self._receipts[write_id] = self._receipts.get(write_id) or self._decide(key, command[2:])
+        else:
+            reply, place = self._decide(key, command)
+        # What that write depends on is among those before it.
+        return [self._token(past | self.settled | (1 << place + 1) - 1), reply]
+
+    def _decide(self, key: Word, command: Sequence[Any]) -> tuple[Any, int]:
+        """The reply, and the place of the key's last write. The fake is the key's home, so it sees every write."""
+        state = self._state(place := self._newest(key, _EVERY_WRITE))
+        if command[0].upper() != b"EVAL":
+            reply = state.call(*command)
+        elif script := self.scripts.get(command[1]):
+            reply = script(state.call, list(command[2:]))
+        else:
+            raise WaypointError("ERR", "the fake runs no Lua; give it a function for this script with define")
+        if state == self._state(place):
+            return reply, place
+        self._store(key, state.value if isinstance(state.value, bytes) else None, [])
+        collection = None if isinstance(state.value, bytes) else state.value
+        self.writes[-1] = self.writes[-1]._replace(collection=collection, expires=self.elapsed + state.millis / 1000)
+        return reply, len(self.writes) - 1
+
+    def _state(self, place: int) -> Key:
+        """A copy of what a write has left."""
+        value: Any = copy.copy(self._collection(place)) or self._value(place)
+        return Key() if value is None else Key(value, 1000 * (self.writes[place].expires - self.elapsed))
+
+    def _collection(self, place: int) -> Collection | None:
+        return self.writes[place].collection if place >= 0 and self.writes[place].expires > self.elapsed else None
 
     def _message(self, write_id: str) -> tuple[_Message, int]:
         """It, and the step."""
@@ -320,6 +373,12 @@ class _Model:
 
     def _value(self, place: int) -> Word | None:
         return self.writes[place].value if place >= 0 and self.writes[place].expires > self.elapsed else None
+
+
+def _incr_with_ttl(call: Callable[..., Any], args: list[bytes]) -> Any:
+    call("INCRBY", args[0])
+    call("PEXPIRE", args[1], "NX")
+    return call("GET")
 
 
 def _without_marks(token: str) -> str:

@@ -1,7 +1,10 @@
 """A Django cache back end. What Waypoint cannot do right fails with UNSUPPORTED, and is never approximated."""
 
 import pickle
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from contextlib import suppress
 from functools import cache
 from itertools import islice
 from typing import Any, NoReturn
@@ -11,14 +14,12 @@ from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
 
 from .._io import finish
 from .._lease import in_thread
+from .._words import px_option, ttl_millis
 from ..client import Client
 from ..errors import WaypointError
 from . import _signed
 
 _KEYS_PER_READ = 4096
-_ONE_STEP = (
-    "it reads and writes in one step, but replicas take writes independently; keep locks and counters in a database"
-)
 
 
 @cache
@@ -29,6 +30,10 @@ def _shared_client(addrs: tuple[str, ...], options: tuple[tuple[str, Any], ...])
 
 def _refuse(method: str, reason: str) -> NoReturn:
     raise WaypointError("UNSUPPORTED", f"cache.{method} cannot be right: {reason}")
+
+
+def _contended() -> WaypointError:
+    return WaypointError("TRYAGAIN", "other callers kept changing the key first; this call has changed nothing")
 
 
 class _Answered(Exception):
@@ -102,6 +107,11 @@ class WaypointCache(BaseCache):
             check()
             row = finish(commands.get_or_load(name, load, ttl, in_thread, prefix))
             pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
+            if not callable(default):  # no fill is shown for a minute after a counter ends, and a constant is never old
+                with suppress(WaypointError):  # as with a fill that is refused
+                    check()
+                    self.add(key, default, timeout, version)
+                    check()
         except _Answered as answered:
             pickled = answered.data
         return pickle.loads(pickled)
@@ -116,20 +126,44 @@ class WaypointCache(BaseCache):
         for key in keys:
             self.client.delete(self.make_key(key, version))
 
-    def add(self, *_: Any, **__: Any) -> NoReturn:
-        _refuse("add", f"{_ONE_STEP}, and fill with get_or_set")
+    def add(self, key: str, value: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
+        """Of callers in any regions, only one succeeds. A value that `get` would take for a miss is replaced."""
+        name, ttl = self.make_key(key, version), self._ttl(timeout)
+        if ttl is not None and ttl <= 0:
+            return self._pickle_in(name, self.client.do(name, "GET")) is None
+        signed, condition = _signed.sign(name, pickle.dumps(value)), [b"NX"]
+        for _ in self._attempts():
+            old = self.client.do(name, "SET", signed, *condition, "GET", *px_option(ttl_millis(ttl)))
+            needed = [b"NX"] if old is None else [b"IFEQ", old]
+            if needed == condition or self._pickle_in(name, old) is not None:
+                return needed == condition
+            condition = needed
+        raise _contended()
 
-    def incr(self, *_: Any, **__: Any) -> NoReturn:
-        _refuse("incr", _ONE_STEP)
+    def incr(self, key: str, delta: int = 1, version: int | None = None) -> Any:
+        """Loses no concurrent increment. The sum must be signed, so it is stored by compare-and-set."""
+        name = self.make_key(key, version)
+        stored = self.client.get(name)
+        if self._pickle_in(name, stored) is None:  # an `add` may have yet to reach this region
+            stored = self.client.do(name, "GET")
+        for _ in self._attempts():
+            if stored is None or (pickled := self._pickle_in(name, stored)) is None:
+                raise ValueError(f"Key '{key}' not found")
+            total, expected = pickle.loads(pickled) + delta, stored
+            signed = _signed.sign(name, pickle.dumps(total))
+            stored = self.client.do(name, "SET", signed, "IFEQ", expected, "GET", "KEEPTTL")
+            if stored == expected:
+                return total
+        raise _contended()
 
-    def decr(self, *_: Any, **__: Any) -> NoReturn:
-        _refuse("decr", _ONE_STEP)
+    def touch(self, key: str, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
+        name, ttl = self.make_key(key, version), self._ttl(timeout)
+        if ttl is None:
+            return self.client.persist(name) or bool(self.client.do(name, "EXISTS"))
+        return self.client.expire(name, ttl) if ttl > 0 else bool(self.client.do(name, "DEL"))
 
     def incr_version(self, *_: Any, **__: Any) -> NoReturn:
-        _refuse("incr_version", _ONE_STEP)
-
-    def touch(self, *_: Any, **__: Any) -> NoReturn:
-        _refuse("touch", "a TTL belongs to the write that set the value; set the value again")
+        _refuse("incr_version", "it moves a value to another key in one step, but keys are decided apart")
 
     def clear(self) -> NoReturn:
         _refuse("clear", "no instant divides earlier writes from later ones in every region; change VERSION instead")
@@ -142,11 +176,18 @@ class WaypointCache(BaseCache):
     async def aget_or_set(self, *args: Any, **kwargs: Any) -> Any:
         return await sync_to_async(self.get_or_set)(*args, **kwargs)
 
-    async def aincr(self, *_: Any, **__: Any) -> NoReturn:
-        self.incr()
+    async def aincr(self, *args: Any, **kwargs: Any) -> Any:
+        return await sync_to_async(self.incr)(*args, **kwargs)
 
     async def aincr_version(self, *_: Any, **__: Any) -> NoReturn:
         self.incr_version()
+
+    def _attempts(self) -> Iterator[None]:
+        """Lasts for as long as one call may."""
+        deadline = self.client._commands.backend.deadline(quick=False)
+        yield
+        while time.monotonic() < deadline:
+            yield
 
     def _get_pickle(self, name: str) -> bytes | None:
         return self._pickle_in(name, self.client.get(name))
