@@ -51,7 +51,7 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 	}
 	valkey.Do(set...)
 	valkey.Expect("SET hold seat EX 3600", "+OK")
-	valkey.Expect("HSET basket a b", ":1")
+	valkey.Expect("XADD basket 1-1 a b", "$1-1")
 	deadline := valkey.Do("PEXPIRETIME", "hold").Int
 
 	// check returns the deadline that "hold" has there.

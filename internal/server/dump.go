@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 var errJoinedSession = errors.New("WP.SESSION takes one token; make that with WP.SYNC")
@@ -39,13 +40,16 @@ func (c *plainSession) wpSession(args [][]byte) error {
 func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], false) }
 
 // wpExport is wpDump with a third list between those two. It has 1 for each value that is
-// a hint, and that read-through calls must not trust once it has been imported.
+// a hint, and that read-through calls must not trust once it has been imported. For a decided
+// value it has the type, and the value is in its stored form.
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
 
 func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 	r := plain(gateway.Get, keys...)
 	r.ReadsThrough, r.OwnReplica = withHints, c.ownReplicas
-	r.form.style = asGet
+	if r.form.style = asGet; withHints {
+		r.form.style = asStored
+	}
 	err := checkKeys(keys)
 	if err == nil {
 		err = c.step(r)
@@ -63,11 +67,14 @@ func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 			dst = resp.AppendInt(dst, c.lapse(&results[i], stamp.Millisecond, false))
 		}
 		for i := 0; withHints && i < len(results); i++ {
-			var hint int64
-			if results[i].Found && results[i].Hint() {
-				hint = 1
+			switch r := &results[i]; {
+			case r.Found && r.Type != table.String:
+				dst = resp.AppendBulk(dst, stateOf(r).Type.String())
+			case r.Found && r.Hint():
+				dst = resp.AppendInt(dst, 1)
+			default:
+				dst = resp.AppendInt(dst, 0)
 			}
-			dst = resp.AppendInt(dst, hint)
 		}
 		return dst
 	})

@@ -41,6 +41,12 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	var commands [][]string
 	for i := range batch {
 		row := &batch[i]
+		if row.Decided {
+			if err := m.loadDecided(ctx, r, row); err != nil {
+				return err
+			}
+			continue
+		}
 		generation, err := m.generationOf(ctx, r, row.Group, true)
 		if err != nil {
 			return err
@@ -77,6 +83,17 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	return err
 }
 
+func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) error {
+	return m.putUnlessWritten(ctx, r, row.Key, func(token string) (*Row, error) {
+		lookups, err := r.lookUp(ctx, [][]string{{"WP.LOAD", row.Key, token, "UNUSED"}})
+		if err == nil && lookups[0].ticket == "" {
+			m.count(Totals{Skipped: 1})
+			return nil, nil
+		}
+		return row, err
+	})
+}
+
 // Overwrite stores each row that has not expired, whatever its key has. It makes ordinary writes, but those are
 // in no group. So it deletes the key of a group's row, and then fills it.
 func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) error {
@@ -90,6 +107,9 @@ func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) erro
 			}
 			switch value := generation + string(row.Value); {
 			case l.expired(&row):
+			case row.Decided:
+				delete(grouped, row.Key)
+				commands = append(commands, l.putCommand(&row))
 			case keyspace.OfGroup([]byte(row.Key)) || generation == "" && keyspace.GenerationOf(row.Value) == nil:
 				delete(grouped, row.Key)
 				commands = append(commands, l.setCommand(&row, value))

@@ -15,7 +15,7 @@ type LeftOutError struct {
 }
 
 func (e *LeftOutError) Error() string {
-	return fmt.Sprintf("%d keys were left out, such as %.100q, because they are not strings, or their size or deadline is over the limits; all the others are done", e.Keys, e.First)
+	return fmt.Sprintf("%d keys were left out, such as %.100q, because Waypoint lacks their type, or their size or deadline is over the limits; all the others are done", e.Keys, e.First)
 }
 
 func (e *LeftOutError) add(key string) {

@@ -66,6 +66,8 @@ func (m *migration) copyOnce(ctx context.Context, r *region, loads [][]string, f
 		cancelled, err := m.fill(ctx, r, rows, slack, misses)
 		again = append(again, cancelled...)
 		return err
+	}, func(key string) error {
+		return m.putUnlessWritten(ctx, r, key, func(string) (*Row, error) { return m.source.readCollection(ctx, key) })
 	})
 	return again, err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
-// doAll is do for commands that are sent together, and may be sent again. STALE is left in its reply.
+// doAll is do for commands that are sent together, and may be sent again. STALE or WRONGTYPE is left in its reply.
 func (r *region) doAll(ctx context.Context, commands [][]string) ([]valkey.ValkeyResult, error) {
 	replies := make([]valkey.ValkeyResult, len(commands))
 	unanswered := make([]int, len(commands))
@@ -44,7 +44,7 @@ func (r *region) askAll(ctx context.Context, commands [][]string, places []int, 
 	}
 	for i, reply := range r.conn.DoMulti(ctx, built...) {
 		switch refused := reply.Error(); {
-		case refused == nil || stale(refused):
+		case refused == nil || stale(refused) || refusedAs(refused, "WRONGTYPE"):
 			replies[places[i]] = reply
 		case final(refused):
 			return places[i:], refused

@@ -31,7 +31,13 @@ func FromRedis(ctx context.Context, source Source, sink Sink) error {
 	w := &walk{Source: source, now: time.Now, doubtsClock: true}
 	return w.run(ctx, func(ctx context.Context) error {
 		return w.scan(ctx, func(keys []Row) error {
-			return w.read(ctx, keys, func(rows []Row, _ time.Duration) error { return sink(rows) })
+			return w.read(ctx, keys, func(rows []Row, _ time.Duration) error { return sink(rows) }, func(key string) error {
+				row, err := w.readCollection(ctx, key)
+				if row == nil || err != nil {
+					return err
+				}
+				return sink([]Row{*row})
+			})
 		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
@@ -41,8 +42,9 @@ func (w *walk) scan(ctx context.Context, sink Sink) error {
 	}
 }
 
-// read asks for the values' sizes first, so that it never fetches much at once.
-func (w *walk) read(ctx context.Context, keys []Row, sink timedSink) error {
+// read asks for the values' sizes first, so that it never fetches much at once. It calls other with
+// each key that is not a string.
+func (w *walk) read(ctx context.Context, keys []Row, sink timedSink, other func(key string) error) error {
 	var commands []valkey.Completed
 	for i := range keys {
 		commands = append(commands, w.server.B().Strlen().Key(keys[i].Key).Build())
@@ -53,60 +55,67 @@ func (w *walk) read(ctx context.Context, keys []Row, sink timedSink) error {
 		size, err := reply.AsInt64()
 		switch key := keys[i].Key; {
 		case refusedAs(err, "MOVED"): // a resharding left it behind, so no client can read it; primary checks the slots
-		case refusedAs(err, "WRONGTYPE") || size > keyspace.MaxValueBytes || !fits(&keys[i]):
+		case size > keyspace.MaxValueBytes || !fits(&keys[i]):
 			w.leaveOut(key)
+		case refusedAs(err, "WRONGTYPE"):
+			if err := other(key); err != nil {
+				return err
+			}
 		case err != nil:
 			return err
 		default:
 			page, bytes = append(page, key), bytes+size
 		}
 		if bytes >= replyBytes {
-			if err := w.fetch(ctx, page, sink); err != nil {
+			if err := w.fetch(ctx, keycmd.String, page, sink); err != nil {
 				return err
 			}
 			page, bytes = page[:0], 0
 		}
 	}
-	return w.fetch(ctx, page, sink)
+	return w.fetch(ctx, keycmd.String, page, sink)
 }
 
-func (w *walk) fetch(ctx context.Context, keys []string, sink timedSink) (err error) {
+func (w *walk) fetch(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (err error) {
 	for try := 0; len(keys) > 0 && err == nil; try++ {
 		if try == maxRereads {
 			return fmt.Errorf("the TTL of %.100q kept changing while it was read; run this again", keys[0])
 		}
-		keys, err = w.fetchOnce(ctx, keys, sink)
+		keys, err = w.fetchOnce(ctx, t, keys, sink)
 	}
 	return err
 }
 
 // fetchOnce reads each value between two readings of its TTL, and returns the keys for which those differ.
 // A transaction would be simpler, but a full Redis 7.0 refuses it.
-func (w *walk) fetchOnce(ctx context.Context, keys []string, sink timedSink) (changed []string, err error) {
+func (w *walk) fetchOnce(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (changed []string, err error) {
 	const perKey = 3
 	var commands []valkey.Completed
 	for _, key := range keys {
 		b := w.server.B()
-		commands = append(commands, b.Pttl().Key(key).Build(), b.Get().Key(key).Build(), b.Pttl().Key(key).Build())
+		commands = append(commands, b.Pttl().Key(key).Build(), wholeValue(b, t, key), b.Pttl().Key(key).Build())
 	}
 	replies, asked, slack := w.timed(ctx, commands)
 	page := make([]Row, 0, len(keys))
 	for i, key := range keys {
 		before, beforeErr := replies[perKey*i].AsInt64()
-		value, err := replies[perKey*i+1].AsBytes()
+		value, err := storedForm(t, replies[perKey*i+1])
 		ttl, ttlErr := replies[perKey*i+2].AsInt64()
+		row := Row{Key: key, Value: value, Type: t, Decided: t != keycmd.String}
 		switch {
 		case valkey.IsValkeyNil(err): // gone since the scan
-		case refusedAs(err, "WRONGTYPE") || len(value) > keyspace.MaxValueBytes || ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
+		case refusedAs(err, "WRONGTYPE"), errors.Is(err, keycmd.ErrLargeValue), len(value) > keyspace.MaxValueBytes,
+			ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
 			w.leaveOut(key)
 		case beforeErr != nil || err != nil || ttlErr != nil:
 			return nil, errors.Join(fmt.Errorf("%.100q could not be read", key), beforeErr, err, ttlErr)
 		case ttl != before && (ttl < 0 || ttl > before || before-ttl > slack.Milliseconds()), ttl == noKey:
 			changed = append(changed, key)
 		case ttl == noTTL:
-			page = append(page, Row{Key: key, Value: value})
+			page = append(page, row)
 		default:
-			page = append(page, Row{Key: key, Value: value, Expires: time.UnixMilli(asked.UnixMilli() + ttl)})
+			row.Expires = time.UnixMilli(asked.UnixMilli() + ttl)
+			page = append(page, row)
 		}
 	}
 	return changed, sink(page, slack)

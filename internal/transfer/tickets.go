@@ -28,6 +28,9 @@ func (r *region) lookUp(ctx context.Context, commands [][]string) ([]lookup, err
 	}
 	lookups := make([]lookup, len(replies))
 	for i := range replies {
+		if lookups[i].found = refusedAs(replies[i].Error(), "WRONGTYPE"); lookups[i].found {
+			continue
+		}
 		fields, err := replies[i].ToArray()
 		if err != nil || len(fields) != 3 {
 			return nil, errors.Join(errors.New("the reply to WP.LOAD is malformed"), err)

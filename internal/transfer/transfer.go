@@ -4,6 +4,8 @@ package transfer
 
 import (
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
 
 // Row is a key with its value.
@@ -17,6 +19,9 @@ type Row struct {
 	Expires time.Time
 	// Disputed marks a value that Get gave, but that read-through calls would have loaded again.
 	Disputed bool
+	// Decided marks a value that a decision made. Only that may have a Type, and Value is then its stored form.
+	Decided bool
+	Type    keycmd.Type
 }
 
 // Sink takes a page of rows that were read a moment ago. An error ends the transfer.

@@ -15,6 +15,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -137,17 +138,29 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 			continue // gone since the scan
 		}
 		deadline, deadlineErr := fields[i].AsInt64()
-		disputed, disputedErr := fields[len(keys)+i].AsBool()
-		if err = errors.Join(err, deadlineErr, disputedErr); err != nil {
+		row := Row{Key: key, Value: value}
+		if err = errors.Join(err, deadlineErr, row.takeKind(fields[len(keys)+i])); err != nil {
 			return err
 		}
-		row := Row{Key: key, Value: value, Disputed: disputed}
 		if deadline > 0 {
 			row.Expires = time.UnixMilli(deadline)
 		}
 		page = append(page, row)
 	}
 	return sink(page)
+}
+
+// takeKind reads an element of WP.EXPORT's second list.
+func (row *Row) takeKind(kind valkey.ValkeyMessage) (err error) {
+	if kind.IsInt64() {
+		row.Disputed, err = kind.AsBool()
+		return err
+	}
+	name, err := kind.AsBytes()
+	if row.Type, row.Decided = keycmd.ParseType(name); !row.Decided {
+		return errors.Join(fmt.Errorf("the type %q is unknown; use the cluster's release of this program", name), err)
+	}
+	return nil
 }
 
 // do runs a read at one node after another, until one answers it or refuses it for good.

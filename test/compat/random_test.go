@@ -2,12 +2,14 @@ package compat
 
 import (
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
@@ -146,6 +148,7 @@ func TestRandomCommandsOnOneKeyMatchValkeys(t *testing.T) {
 	for _, spec := range keycmd.Specs() {
 		unused[strings.ToUpper(spec.Name)] = true
 	}
+	delete(unused, "PUT") // Valkey has none
 	for round := range 1000 {
 		var runner keycmd.Runner
 		var state keycmd.State
@@ -167,4 +170,43 @@ func TestRandomCommandsOnOneKeyMatchValkeys(t *testing.T) {
 	if len(unused) > 0 {
 		t.Errorf("these commands were not tried: %v", unused)
 	}
+}
+
+// Some of a story's commands are in a transaction, and the fourth node forwards everything.
+func TestRandomPipelinesMatchValkeys(t *testing.T) {
+	cluster, valkey, g := devtest.Start(t, devtest.Options{Nodes: 4}), startValkey(t), newGenerator(2)
+	nodes := []*resptest.Conn{resptest.Dial(t, cluster.Node("us-east-1").Addr), resptest.Dial(t, cluster.Node("us-east-4").Addr)}
+	const wanted = 6000
+	compared := 0
+	for round := 0; compared < wanted; round++ {
+		if round == wanted/5 {
+			t.Fatalf("so many commands timed out that only %d were compared", compared)
+		}
+		waypoint, key := nodes[round/2%2], strconv.Itoa(round)
+		story := slices.Insert(g.story(key), 0, []string{"HELLO", strconv.Itoa(2 + round%2)})
+		story = slices.Insert(story, 50, g.transaction(key)...)
+		ours, theirs := pipeline(t, waypoint, story), pipeline(t, valkey, story)
+		// A command that has timed out may or may not have run, so it ends its story.
+		for i := 1; i < len(story) && !timedOut.Match(ours[i].Text); i++ {
+			if got, want := comparableText(story[i], ours[i]), comparableText(story[i], theirs[i]); got != want {
+				t.Fatalf("the last of %q\n gave %q\n want %q", story[max(i-9, 0):i+1], got, want)
+			}
+			compared++
+		}
+	}
+}
+
+var timedOut = regexp.MustCompile(`\b(TRYAGAIN|TIMEOUT|BUSY|CLUSTERDOWN|MASTERDOWN|READONLY) `)
+
+// transaction leaves out the replies that comparableText must adjust, and the commands that Waypoint
+// checks as it queues them, so that a bad option aborts the whole.
+func (g *generator) transaction(key string) [][]string {
+	commands := [][]string{{g.pick([]string{"WATCH", "EXISTS"}), key}, {"MULTI"}}
+	for n := 3 + g.IntN(4); len(commands) < n; {
+		words := g.command(key)
+		if !slices.Contains(strings.Fields("SMEMBERS SPOP SSCAN TTL PTTL EXPIRETIME PEXPIRETIME EXPIREAT"), words[0]) && (words[0] != "SET" || len(words) == 3) {
+			commands = append(commands, words)
+		}
+	}
+	return append(commands, []string{"EXEC"})
 }

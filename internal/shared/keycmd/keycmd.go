@@ -8,7 +8,7 @@
 //	replies                    reply
 //	any type                   keys, lifetime
 //	strings                    strings, numbers
-//	other types                collection for their format; hash, set, sortedset, ranges, list, scan
+//	other types                collection for their format; hash, set, sortedset, ranges, list, scan, stored
 package keycmd
 
 import (
@@ -91,9 +91,11 @@ var (
 	ErrNotInteger = errors.New("ERR value is not an integer or out of range")
 )
 
+// ErrLargeValue refuses one of over MaxValueBytes.
+var ErrLargeValue = fmt.Errorf("ERR the value would be over the limit of %d bytes for this command; nothing was changed", MaxValueBytes)
+
 var (
 	errDamaged    = errors.New("ERR the command was damaged between servers")
-	errLargeValue = fmt.Errorf("ERR the value would be over the limit of %d bytes for this command; nothing was changed", MaxValueBytes)
 	errLargeReply = fmt.Errorf("ERR the reply would be over the limit of %d bytes for this command; nothing was changed", MaxReplyBytes)
 	errMuchWork   = errors.New("ERR the transaction or script has used up its limit of work, which is about 10 ms; nothing was changed")
 )
@@ -175,7 +177,7 @@ func (r *Runner) runSpec(spec *Spec, args [][]byte) {
 // store replaces the value, and keeps its TTL.
 func (r *Runner) store(t Type, value []byte) {
 	if len(value) > MaxValueBytes {
-		r.broken = errLargeValue
+		r.broken = ErrLargeValue
 		return
 	}
 	r.state.Found, r.state.Type, r.state.Value, r.changed = true, t, value, true

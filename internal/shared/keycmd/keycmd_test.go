@@ -72,7 +72,7 @@ func TestCounters(t *testing.T) {
 func TestAnOversizedValueUndoesItsTransaction(t *testing.T) {
 	k := newKey(t)
 	both, _ := EncodeTransaction(nil, [][]byte{Command("INCR"), Command("APPEND", strings.Repeat("x", MaxValueBytes))})
-	if got := k.do(both); got != "-"+errLargeValue.Error() || k.Found {
+	if got := k.do(both); got != "-"+ErrLargeValue.Error() || k.Found {
 		t.Errorf("got %s, and a value: %v", got, k.Found)
 	}
 }

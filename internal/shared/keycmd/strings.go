@@ -81,7 +81,9 @@ func ParseSetOptions(args [][]byte) (o SetOptions, err error) {
 	return o, err
 }
 
-func (r *Runner) set(args [][]byte) error {
+func (r *Runner) set(args [][]byte) error { return r.setAs(String, args) }
+
+func (r *Runner) setAs(t Type, args [][]byte) error {
 	o, err := ParseSetOptions(args[1:])
 	old := r.state
 	switch {
@@ -94,9 +96,10 @@ func (r *Runner) set(args [][]byte) error {
 	switch {
 	case refused:
 	case o.keepTTL:
-		r.store(String, args[0])
+		r.store(t, args[0])
 	default:
-		r.replace(args[0], o.Lifetime)
+		r.store(t, args[0])
+		r.retime(o.Lifetime)
 	}
 	if o.get || refused {
 		return r.replyText(old.Value, o.get && old.Found)

@@ -131,6 +131,8 @@ func init() {
 	writer(List, "lset", 4, (*Runner).setElement)
 	writer(List, "lrem", 4, (*Runner).removeElements)
 	writer(List, "ltrim", 4, (*Runner).trim)
+
+	writer(anyType, "put", -4, (*Runner).put)
 }
 
 // Specs returns every command. The caller must not change them.

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/textfile"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
@@ -30,6 +31,8 @@ type line struct {
 	Group       text            `json:"group,omitempty"`
 	ExpiresMs   *int64          `json:"expires_unix_ms,omitempty"`
 	Disputed    bool            `json:"disputed,omitempty"`
+	// Type is given for a decided value.
+	Type string `json:"type,omitempty"`
 	// CRC32, if present, is the row's checksum.
 	CRC32 *uint32 `json:"crc32,omitempty"`
 	// BeganMs stands alone on the first line of an export, unless that is of an earlier release.
@@ -137,6 +140,9 @@ func (l *line) row() (row transfer.Row, err error) {
 	}
 	if l.Rev < 0 {
 		return row, fmt.Errorf("the revision is negative (%d)", l.Rev)
+	}
+	if row.Type, row.Decided = keycmd.ParseType([]byte(l.Type)); l.Type != "" && (!row.Decided || l.Rev != 0 || l.Group != "") {
+		return row, errors.New(`a "type" is string, hash, set, zset or list, and its row has no "rev" or "group"`)
 	}
 	row.Value, row.Revision, row.Disputed = l.Value, l.Rev, l.Disputed
 	if l.ExpiresMs != nil {

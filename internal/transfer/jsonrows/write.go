@@ -32,6 +32,7 @@ func (w *Writer) Begin(at time.Time) error {
 type exportedLine struct {
 	Key         *string `json:"key,omitempty"`
 	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Type        string  `json:"type,omitempty"`
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	ExpiresMs   *int64  `json:"expires_unix_ms,omitempty"`
@@ -39,9 +40,12 @@ type exportedLine struct {
 	CRC32       uint32  `json:"crc32"`
 }
 
-// Write adds a row's key, value, deadline and any dispute, with their checksum.
+// Write adds a row's key, value, deadline and any dispute or type, with their checksum.
 func (w *Writer) Write(row *transfer.Row) error {
 	l := exportedLine{Disputed: row.Disputed, CRC32: checksum(row)}
+	if row.Decided {
+		l.Type = row.Type.String()
+	}
 	if utf8.ValidString(row.Key) {
 		l.Key = &row.Key
 	} else {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+func TestMigrationAndBackupKeepDecidedValues(t *testing.T) {
+	t.Parallel()
+	valkey, url := startValkey(t)
+	for _, command := range []string{"HSET cart bags \xff seat 12A", "EXPIRE cart 3600", "SADD tags x", "ZADD ranks 2 a 1.5 b", "RPUSH legs z y z"} {
+		valkey.Expect(command, ":")
+	}
+	valkey.Do("HSET", "large", "f", strings.Repeat("x", keycmd.MaxValueBytes))
+	check := func(c *resptest.Conn) {
+		t.Helper()
+		for _, command := range []string{"HGETALL cart", "SMEMBERS tags", "ZRANGE ranks 0 -1 WITHSCORES", "LRANGE legs 0 -1", "TTL tags"} {
+			c.Expect(command, resptest.Text(valkey.Do(strings.Fields(command)...)))
+		}
+		if ours, theirs := c.Do("PEXPIRETIME", "cart").Int, valkey.Do("PEXPIRETIME", "cart").Int; ours <= 0 || ours > theirs {
+			t.Errorf("the deadline is %d; want about %d", ours, theirs)
+		}
+	}
+	first, second := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true}), devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	wantFailure(t, `left out, such as "large"`, "import", "--dir", first.Dir(), "--from", url)
+	c := resptest.Dial(t, first.Node("us-east-1").Addr)
+	check(c)
+	c.Do("SET", "hold", "ann", "NX")
+
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	wantOutput(t, "5 exported", "export", "--dir", first.Dir(), file)
+	if text := string(testutil.Must(os.ReadFile(file))); !strings.Contains(text, `{"key":"hold","type":"string","value":"ann"`) {
+		t.Errorf("the hold is not marked as decided:\n%s", text)
+	}
+	c = resptest.Dial(t, second.Node("us-east-1").Addr)
+	c.Do("DEL", "tags")
+	c.Do("HSET", "cart", "seat", "1F")
+	wantOutput(t, "skipped", "import", "--dir", second.Dir(), file)
+	for command, want := range map[string]string{"EXISTS tags": ":0", "HGETALL cart": "*[$seat $1F]", "GET hold": "$ann", "LLEN legs": ":3"} {
+		c.Expect(command, want)
+	}
+	valkey.Do("DEL", "large")
+	wantOutput(t, "4 exported", "export", "--from", url, file)
+	wantOutput(t, "4 cached", "import", "--overwrite", "--dir", second.Dir(), file)
+	check(c)
+
+	writeFreshExport(t, file, `{"key":"cart","type":"hash","value":"not one"}`+"\n"+`{"exported":1}`)
+	wantFailure(t, "not the stored form", "import", "--overwrite", "--dir", second.Dir(), file)
+	check(c)
+}

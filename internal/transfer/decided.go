@@ -1,0 +1,68 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+)
+
+// A decided row cannot be a fill, so no ticket makes it lose to the writes that it does not reflect. WATCH does.
+
+// rowFinder returns the row for a key that is being watched, or nil for none. The token covers what WATCH has seen.
+type rowFinder func(token string) (*Row, error)
+
+func (l *Loader) putCommand(row *Row, options ...string) []string {
+	return l.withExpiry(append([]string{"PUT", row.Key, row.Type.String(), string(row.Value)}, options...), row)
+}
+
+// putUnlessWritten stores the row that find gives, unless the key has a value or is written meanwhile.
+func (l *Loader) putUnlessWritten(ctx context.Context, r *region, key string, find rowFinder) error {
+	for giveUp := time.Now().Add(patience); ; r.moveOn() {
+		done, err := l.tryToPut(ctx, r, key, find)
+		if err == nil {
+			l.count(done)
+			return nil
+		}
+		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
+			return fmt.Errorf("PUT %.100q at %s: %w", key, r.addr(), err)
+		}
+	}
+}
+
+func (l *Loader) tryToPut(ctx context.Context, r *region, key string, find rowFinder) (Totals, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := r.connect(ctx); err != nil {
+		return Totals{}, err
+	}
+	conn, release := r.conn.Dedicate() // which does not redial, and so cannot lose the WATCH
+	defer release()
+	b := conn.B()
+	replies := conn.DoMulti(ctx, b.Watch().Key(key).Build(), b.Arbitrary("WP.TOKEN").Build())
+	token, err := replies[1].ToString()
+	if err = cmp.Or(replies[0].Error(), err); err != nil {
+		return Totals{}, err
+	}
+	row, err := find(token)
+	if err != nil || row == nil || l.expired(row) {
+		var left Totals
+		if row != nil {
+			left.Expired++
+		}
+		return left, cmp.Or(err, conn.Do(ctx, b.Unwatch().Build()).Error())
+	}
+	put := b.Arbitrary(l.putCommand(row, "NX")...).Build()
+	results, err := conn.DoMulti(ctx, b.Multi().Build(), put, b.Exec().Build())[2].ToArray()
+	if err == nil && len(results) == 1 {
+		err = results[0].Error()
+	}
+	if valkey.IsValkeyNil(err) {
+		return Totals{Skipped: 1}, nil
+	}
+	return Totals{Cached: 1}, err
+}
