@@ -48,5 +48,3 @@ func ttlUnit(option []byte) stamp.Time {
 	}
 	return 0
 }
-
-const _, _ = maxTTL, maxPatternBytes

@@ -5,7 +5,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Safety margins. A promise rests on each of these, so none is a matter of speed alone.
@@ -17,8 +16,6 @@ const (
 
 // The limits that keep one client from harming others. docs/commands.md states them.
 const (
-	// maxTTL is a thousand years.
-	maxTTL = 1000 * 366 * 24 * 3600 * stamp.Second
 	// Replies of several values leave headroom, so that a client that does not read
 	// a huge one keeps nobody from reading one value.
 	headroom = 2 * keyspace.MaxValueBytes
@@ -68,8 +65,6 @@ const (
 	// handshakesInARow bounds how long a crowd's TLS handshakes keep other clients waiting.
 	// Only a node whose input took as long lets them go on for that long.
 	handshakesInARow = 25 * time.Millisecond
-	// maxPatternBytes bounds the work of matching each key.
-	maxPatternBytes = 1024
 	// maxListed is the most keys that KEYS returns, and that one SCAN looks at.
 	maxListed = 100_000
 	// maxListedBytes bounds the keys of KEYS likewise, and a SCAN ends at maxPageBytes.
