@@ -61,7 +61,7 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 	if c.LogFormat == "json" {
 		logs = slog.NewJSONHandler(output, options)
 	}
-	hooks.Configured = daemon.TuneRuntime
+	hooks.Configured, hooks.Limited = daemon.TuneRuntime, daemon.LimitHeap
 	log := slog.New(logs)
 	hooks.Abort = func(again bool) {
 		output.Flush()

@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -50,8 +51,10 @@ type Config struct {
 	MemoryLimit int64
 	// CheckSuccessor, if set, says why the node would not come back from a restart, alone or together with all others.
 	CheckSuccessor func(ctx context.Context, together bool) error
-	Network        Network
-	Log            *slog.Logger
+	// Tune carries out DoTune, or says why not.
+	Tune    func(Tuning) error
+	Network Network
+	Log     *slog.Logger
 }
 
 // Network connects nodes by their peer addresses. A *link.Port is one.
@@ -86,6 +89,8 @@ type Agent struct {
 	votes   net.Listener
 	cache   *cache
 	restart chan struct{}
+	// tunedLimit, unless zero, has replaced the MemoryLimit of cfg.
+	tunedLimit atomic.Int64
 
 	mu      sync.Mutex // guards the rest
 	states  states

@@ -29,6 +29,8 @@ const (
 	DoRestartAll Verb = "restart-all"
 	// DoCheck changes nothing, and is refused if DoRestart would be. With Together, the peer protocol may change.
 	DoCheck Verb = "check"
+	// DoTune gives a Tuning to the first of Nodes.
+	DoTune Verb = "tune"
 	// DoBootstrap starts a Raft group among the nodes that answer, however few.
 	DoBootstrap Verb = "convene"
 	// DoRecover gives up the absent holders of the groups that are down. Nodes count
@@ -68,6 +70,7 @@ type Command struct {
 
 	Processes []string `json:"processes,omitempty"`
 	Together  bool     `json:"together,omitempty"`
+	Tuning    Tuning   `json:"tuning,omitzero"`
 
 	Scope topology.Scope         `json:"scope,omitzero"`
 	Home  topology.HomeChange    `json:"home,omitzero"`
@@ -152,7 +155,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
 	case DoDrain, DoUndrain, DoRecover, DoClose, DoOpen:
 		return nil, a.toLeader(ctx, s, c)
-	case DoCheck, DoRestart, DoBootstrap:
+	case DoCheck, DoRestart, DoTune, DoBootstrap:
 		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
 			if slices.Contains(c.Nodes, r.Name) {
 				_, err := a.exchange(ctx, r.address(), message{Command: &c})
@@ -169,6 +172,8 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 	switch c.Do {
 	case DoCheck:
 		return a.checkSuccessor(ctx, c.Together)
+	case DoTune:
+		return a.tune(c.Tuning)
 	case DoRestartAll:
 		if slices.Contains(c.Processes, a.process) {
 			notify(a.restart)

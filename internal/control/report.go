@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -81,8 +82,9 @@ func (a *Agent) report(vitals bool) Report {
 		status := host.Status()
 		r.Ready = status.Ready
 		r.Replicas = plan.Describe(status.Replicas)
-		if step := a.cfg.MemoryLimit / memorySteps; step > 0 {
-			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, a.cfg.MemoryLimit/100*fullPercent
+		limit := cmp.Or(a.tunedLimit.Load(), a.cfg.MemoryLimit)
+		if step := limit / memorySteps; step > 0 {
+			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, limit/100*fullPercent
 		}
 		v.Keys, v.Holds = map[keyspace.Shard]int{}, map[keyspace.Shard]stamp.Vector{}
 		for _, held := range status.Replicas {

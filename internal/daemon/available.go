@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-
-	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
 const (
@@ -30,7 +28,7 @@ func memoryLimit(asked Size, machine, cgroup uint64) Size {
 		return max(float64(available)*defaultShare-reserveBytes, float64(available)*leastShare)
 	}
 	if asked == 0 {
-		return Size(min(usual(min(machine, cgroup)), slab.MaxBytes))
+		return Size(min(usual(min(machine, cgroup)), float64(maxMemoryLimit)))
 	}
 	fits := max((float64(cgroup)-residentBytes)/residentFactor, usual(cgroup))
 	if fits < float64(asked) {

@@ -26,7 +26,10 @@ func (d *daemon) attach(h *host.Host) *observe.Observer {
 		return s
 	}
 	source := observe.Source{
-		Name: d.cfg.Name, ID: h.ID(), Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
+		Name: d.cfg.Name, ID: h.ID(), Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, WallClock: d.hooks.WallClock,
+		Describe: func(r *survey.Report) {
+			r.MemoryLimit, r.JournalBytes, r.Copies = h.MemoryLimit(), h.JournalBytes(), h.Copies()
+		},
 		HotKeyLabels: d.cfg.HotKeyLabels,
 		PlainClients: d.cfg.PlainClients,
 		StandsIn:     followStandIn(h),

@@ -48,8 +48,13 @@ func TuneRuntime(cfg Config) (finish func()) {
 	if limit >= gatherFromBytes {
 		heap.GatherPages(ballast)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(len(ballast)) + heapBytes + limit/100*heapPercent)
-	}
+	LimitHeap(cfg.MemoryLimit)
 	return touched.Wait
+}
+
+// LimitHeap is the part of TuneRuntime that follows a change of the memory limit.
+func LimitHeap(limit Size) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(len(ballast)) + heapBytes + int64(limit)/100*heapPercent)
+	}
 }

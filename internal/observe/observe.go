@@ -28,9 +28,10 @@ import (
 // Source is the node that is observed. Its functions must be safe for
 // concurrent use.
 type Source struct {
-	Name        string
-	ID          topology.NodeID
-	MemoryLimit int64
+	Name string
+	ID   topology.NodeID
+	// Describe, unless nil, gives a Report its MemoryLimit, JournalBytes and Copies.
+	Describe func(*survey.Report)
 	// PlainClients is as in a survey.Report.
 	PlainClients bool
 	Status       func() node.Status
@@ -151,10 +152,14 @@ func writeJSON(w http.ResponseWriter, v any) {
 
 func (o *Observer) report() *survey.Report {
 	sizes, clients := o.readMeters()
-	return &survey.Report{
+	report := &survey.Report{
 		Name: o.source.Name, Version: version.String(), Status: o.source.Status(), Wall: o.source.WallClock(),
-		Started: o.started, MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(), Recent: *o.recent.Load(),
+		Started: o.started, Links: o.source.Links(), Recent: *o.recent.Load(),
 		PlainClients: o.source.PlainClients,
 		Clients:      clients, Traffic: o.Traffic(), HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
 	}
+	if o.source.Describe != nil {
+		o.source.Describe(report)
+	}
+	return report
 }

@@ -76,35 +76,9 @@ func (r region) safeToStop(names []string) error {
 // else all of one region, or else all. Those that have run longest go first, so
 // a second run begins where an interrupted one ended. It fails in the end if some did not answer.
 func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone bool) error {
-	batches, err := a.members(ctx, names)
+	due, skipped, err := a.choose(ctx, names, only, "restart")
 	if err != nil {
 		return err
-	}
-	if len(names) == 0 {
-		regions, err := a.live(ctx)
-		if err != nil {
-			return err
-		}
-		for _, s := range regions {
-			batches = append(batches, batch{region: s.Name})
-		}
-	}
-	elsewhere := func(b batch) bool { return only != "" && b.region != only }
-	if i := slices.IndexFunc(batches, elsewhere); i >= 0 && len(names) > 0 {
-		return fmt.Errorf("%q is in region %q, not in %q; no node was restarted", batches[i].names[0], batches[i].region, only)
-	}
-	batches = slices.DeleteFunc(batches, elsewhere)
-	if len(batches) == 0 {
-		return fmt.Errorf("there is nothing to restart in a region %q", only)
-	}
-	var due []*control.Report
-	var skipped []string
-	for _, b := range batches {
-		reports, silent, err := a.callRoll(ctx, b)
-		if err != nil {
-			return err
-		}
-		due, skipped = append(due, reports...), append(skipped, silent...)
 	}
 	// Each node checks again in its turn. Asking all first keeps a mistake from leaving half of them changed.
 	if err := a.checkSuccessors(ctx, due, false); err != nil {
@@ -129,6 +103,39 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 		return fmt.Errorf("%q did not answer, and may still run as before; restart them by name, or drain them", skipped)
 	}
 	return nil
+}
+
+// choose returns the reports of the named nodes, or else of all in one region, or else of all, and the names of those that stay silent.
+func (a *Admin) choose(ctx context.Context, names []string, only, verb string) (due []*control.Report, skipped []string, _ error) {
+	batches, err := a.members(ctx, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(names) == 0 {
+		regions, err := a.live(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, s := range regions {
+			batches = append(batches, batch{region: s.Name})
+		}
+	}
+	elsewhere := func(b batch) bool { return only != "" && b.region != only }
+	if i := slices.IndexFunc(batches, elsewhere); i >= 0 && len(names) > 0 {
+		return nil, nil, fmt.Errorf("%q is in region %q, not in %q; no node was changed", batches[i].names[0], batches[i].region, only)
+	}
+	batches = slices.DeleteFunc(batches, elsewhere)
+	if len(batches) == 0 {
+		return nil, nil, fmt.Errorf("there is nothing to %s in a region %q", verb, only)
+	}
+	for _, b := range batches {
+		reports, silent, err := a.callRoll(ctx, b)
+		if err != nil {
+			return nil, nil, err
+		}
+		due, skipped = append(due, reports...), append(skipped, silent...)
+	}
+	return due, skipped, nil
 }
 
 func (a *Admin) checkSuccessors(ctx context.Context, due []*control.Report, together bool) error {

@@ -21,6 +21,8 @@ type Overview struct {
 	Problems []Problem `json:"problems"`
 	// Halts keep some keys from taking decisions. A cluster may make none, so they are not Problems.
 	Halts []string `json:"halts"`
+	// Repairs tell the progress of copies.
+	Repairs []string `json:"repairs"`
 	// Losses are in the past, and so are not Problems. The latest is first.
 	Losses       []Loss    `json:"losses"`
 	HotKeys      []HotKey  `json:"hot_keys"`
@@ -134,7 +136,7 @@ func (s *Survey) Overview() *Overview {
 		}
 	}
 	o.HotKeys = Hottest(hot)
-	o.Problems, o.Halts = s.diagnose(o), s.halts()
+	o.Problems, o.Halts, o.Repairs = s.diagnose(o), s.halts(), s.repairs()
 	return o
 }
 

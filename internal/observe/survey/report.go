@@ -38,6 +38,9 @@ type Report struct {
 	Traffic     Traffic       `json:"traffic"`
 	Recent      Recent        `json:"recent"`
 	Verdict     node.Verdict  `json:"verdict,omitzero"`
+	// JournalBytes is the size of the journal, and Copies how far the node is with those that it takes.
+	JournalBytes int64       `json:"journal_bytes"`
+	Copies       node.Copies `json:"copies,omitzero"`
 	// PlainClients says that the node has keys, but takes clients without TLS.
 	PlainClients bool `json:"plain_clients,omitempty"`
 	// LargestToken is in bytes, before text encoding.

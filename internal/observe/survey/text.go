@@ -89,6 +89,14 @@ func (o *Overview) Text(all bool) string {
 	for _, halt := range o.Halts {
 		fmt.Fprintf(&b, "\nDecisions: %s\n", halt)
 	}
+	const fewRepairs = 3
+	for i, repair := range o.Repairs {
+		if i == fewRepairs && !all {
+			fmt.Fprintf(&b, "   and %d more; see --all\n", len(o.Repairs)-i)
+			break
+		}
+		fmt.Fprintf(&b, "\nRepair: %s\n", repair)
+	}
 	const screenLines = 23
 	shown := o.Problems
 	if room := max(3, screenLines-2-strings.Count(b.String(), "\n")); !all && len(shown) > room {

@@ -19,6 +19,7 @@ type pacing struct {
 	// usualDelay is that of calls before copying began, and earned the rate that has left it about so.
 	usualDelay float64
 	earned     int64
+	progress   copyProgress
 }
 
 // meter is the recent rate of a counter, a second.
@@ -46,6 +47,7 @@ func (n *Node) paceCopies() {
 	} else if env.Mono-p.stepAt > trafficSpan {
 		p.began, p.ordinary = env.Mono, p.traffic.rate
 	}
+	n.followCopies(elapsed)
 	least := p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
 	env.Repair.Copies.Rate = p.earn(least, env.Tuning.CopyRate, n.gateway.Delay(), env.Mono, elapsed)
 }

@@ -17,6 +17,9 @@ import (
 type Scheduler struct {
 	// Share is for all of the node's repair, and Copies is the part that copies may take.
 	Share, Copies Pacer
+	// Intake and Paused are an operator's cap on the copies that the node itself asks for.
+	Intake Pacer
+	Paused bool
 	// links has what each other node has granted.
 	links map[topology.NodeID]*Pacer
 	// steps counts those that were taken. Each job notes the number of its last.
@@ -34,9 +37,11 @@ type Pacer struct {
 
 func (p *Pacer) ready(now stamp.Time) bool { return p.emptyAt <= now+burst }
 
-func (p *Pacer) spend(now stamp.Time, bytes int64) {
+func (p *Pacer) spend(now stamp.Time, bytes int64) { p.spendUpTo(now, bytes, maxDebt) }
+
+func (p *Pacer) spendUpTo(now stamp.Time, bytes int64, debt stamp.Time) {
 	if p.Rate > 0 {
-		p.emptyAt = min(max(p.emptyAt, now)+stamp.Time(bytes*int64(stamp.Second)/p.Rate), now+maxDebt)
+		p.emptyAt = min(max(p.emptyAt, now)+stamp.Time(bytes*int64(stamp.Second)/p.Rate), now+debt)
 	}
 }
 

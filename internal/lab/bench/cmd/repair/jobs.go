@@ -14,6 +14,9 @@ import (
 type job struct {
 	name, help   string
 	prepare, act step
+	// lead is how long prepare takes, unless nil, and forEachGB how long the load allows act.
+	lead      *time.Duration
+	forEachGB time.Duration
 }
 
 type step func(context.Context, *rig) error
@@ -21,14 +24,23 @@ type step func(context.Context, *rig) error
 const struck, home = "us-east-1", "us-east"
 
 var jobs = []job{
-	{"steady", "does nothing for 15 s, for comparison", nil, func(ctx context.Context, _ *rig) error { return pause(ctx, 15*time.Second) }},
-	{"restart", "restarts a node as planned", nil, command("restart", struck)},
-	{"together", "restarts all nodes at once", nil, command("restart", "--together")},
-	{"crash", "starts a node that has just been killed", fault("kill", struck), thenReady(fault("restart", struck))},
-	{"absence", "starts a node that was killed -away ago", thenAway(fault("kill", struck)), thenReady(fault("restart", struck))},
-	{"rebuild", "starts a node with an empty disk", fault("kill", struck), thenReady(fault("wipe", struck))},
-	{"healing", "joins two regions that were cut apart -away ago", thenAway(fault("cut", home)), heal},
-	{"expiry", "lets a million keys expire at once", loadExpiring, awaitExpiry},
+	{"steady", "does nothing for 8 s, for comparison", nil, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }, nil, 0},
+	{"restart", "restarts a node as planned", nil, command("restart", struck), nil, 0},
+	{"together", "restarts all nodes at once", nil, command("restart", "--together"), nil, 0},
+	{"crash", "starts a node that has just been killed", fault("kill", struck), thenReady(fault("restart", struck)), nil, 7 * time.Second},
+	{"absence", "starts a node that was killed -away ago", thenAway(fault("kill", struck)), thenReady(fault("restart", struck)), away, 10 * time.Second},
+	{"rebuild", "starts a node with an empty disk", fault("kill", struck), thenReady(fault("wipe", struck)), nil, 10 * time.Second},
+	{"healing", "joins two regions that were cut apart -away ago", thenAway(fault("cut", home)), heal, away, 5 * time.Second},
+	{"expiry", "lets a million keys expire at once", loadExpiring, awaitExpiry, new(expireAfter), 0},
+}
+
+// length is that of the job's load.
+func (j job) length() time.Duration {
+	length := 12*time.Second + time.Duration(float64(j.forEachGB)*float64(*keyCount**valueBytes)/1e9)
+	if j.lead != nil {
+		length += *j.lead * 5 / 4
+	}
+	return length.Round(time.Second)
 }
 
 func jobsNamed(names []string) (chosen []job, ok bool) {
@@ -63,10 +75,10 @@ func heal(ctx context.Context, r *rig) error {
 	}))
 }
 
-const expiring = 1_000_000
+const expiring, expireAfter = 1_000_000, 45 * time.Second
 
 func loadExpiring(ctx context.Context, r *rig) error {
-	at := time.Now().Add(time.Minute)
+	at := time.Now().Add(expireAfter)
 	return cmp.Or(r.keys.writeExpiring(ctx, expiring, at), pause(ctx, time.Until(at)))
 }
 

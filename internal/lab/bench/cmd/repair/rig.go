@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"slices"
 	"time"
@@ -65,9 +64,9 @@ func (r *rig) await(ctx context.Context, holds func(node int, now *survey.Report
 }
 
 // bookings starts the checked workload, and returns once that is measuring.
-func (r *rig) bookings(ctx context.Context) (began time.Time, stop func() (report.Summary, error), err error) {
+func (r *rig) bookings(ctx context.Context, length time.Duration) (began time.Time, wait func() (report.Summary, error), err error) {
 	began = time.Now().Add(5 * time.Second).Truncate(time.Second)
-	cmd := r.command(ctx, "bench", "--json", "--quiet", "--duration", "1h", "--keys", "50000", "--start", fmt.Sprint(began.Unix()),
+	cmd := r.command(ctx, "bench", "--json", "--quiet", "--duration", length.String(), "--keys", "50000", "--start", fmt.Sprint(began.Unix()),
 		"--value-size", fmt.Sprint(*valueBytes), "--rate", fmt.Sprint(*rate*len(r.File().Nodes)))
 	var out, complaints bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &out, &complaints
@@ -75,7 +74,7 @@ func (r *rig) bookings(ctx context.Context) (began time.Time, stop func() (repor
 		return began, nil, err
 	}
 	return began, func() (s report.Summary, _ error) {
-		ended := errors.Join(cmd.Process.Signal(os.Interrupt), cmd.Wait())
+		ended := cmd.Wait()
 		if json.Unmarshal(out.Bytes(), &s) != nil {
 			return s, fmt.Errorf("the workload gave no report: %w: %s", ended, &complaints)
 		}
@@ -90,7 +89,7 @@ func (r *rig) measure(ctx context.Context, j job) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stopWrites := r.keys.overwrite(ctx)
-	loaded, stopBookings, err := r.bookings(ctx)
+	loaded, awaitBookings, err := r.bookings(ctx, j.length())
 	if r.before = r.reports(ctx); err == nil && j.prepare != nil {
 		err = j.prepare(ctx, r)
 	}
@@ -103,7 +102,7 @@ func (r *rig) measure(ctx context.Context, j job) error {
 		return err
 	}
 	after := r.reports(ctx)
-	s, err := stopBookings()
+	s, err := awaitBookings()
 	if err != nil {
 		return err
 	}
@@ -115,9 +114,13 @@ func (r *rig) measure(ctx context.Context, j job) error {
 		}
 		copied, stood = copied+now.Counters.CopiedBytes, max(stood, now.Stalled.Duration())
 	}
-	p99, slowest := latencies(s.Timeline[min(int(began.Sub(loaded).Seconds()), len(s.Timeline)):])
+	second := func(after time.Duration) int { return min(int((began.Sub(loaded) + after).Seconds()), len(s.Timeline)) }
+	p99, slowest := latencies(s.Timeline[second(0):second(took+2*time.Second)])
 	fmt.Printf("%-9s %8.2f %8.2f %10d %15d %15.1f %16.1f %8d %8d %6d\n", j.name, float64(after[0].MemoryBytes-after[0].LogBytes)/1e9, took.Seconds(),
 		copied/1e6, stood.Milliseconds(), p99, slowest, s.Refusals, s.Aborted, s.Wrong)
+	if over := began.Sub(loaded) + took - j.length(); over > 0 {
+		fmt.Printf("  (the bookings ended %.0f s before it)\n", over.Seconds())
+	}
 	if s.Wrong > 0 {
 		return fmt.Errorf("wrong answers: %v", s.Notes)
 	}
