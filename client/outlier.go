@@ -11,7 +11,8 @@ import (
 // far longer than the witness does, it is an outlier, and gets no calls until that has ended.
 //
 // The witness is a server that could take those calls, so one of those always stays in use.
-// The longer its own queue, the more evidence it takes to move calls onto it.
+// A crowd is not moved onto one that has a queue itself. In a busy region every connection that
+// carries calls looks slower than an idle one, and moving them only adds packets.
 // See journal/the-right-witness.md.
 
 // trial is the watcher's notes on a server that may be an outlier.
@@ -110,7 +111,7 @@ func (s *server) try(inUse bool, now instant) (again time.Duration) {
 	margin := min(minMargin+2*t.witnessLag, maxMargin)
 	if min(latest, t.lag) > (3*t.witnessLag+minMargin+further)/2 {
 		t.doubtAt = now
-		if t.lag > 2*t.witnessLag+margin+further && !t.witness.away.Load() {
+		if t.lag > 2*t.witnessLag+margin+further && s.witnessHasRoom() {
 			s.eject()
 		}
 	}
@@ -121,6 +122,11 @@ func (s *server) try(inUse bool, now instant) (again time.Duration) {
 	}
 	s.probe(now)
 	return gap
+}
+
+func (s *server) witnessHasRoom() bool {
+	t := &s.trial
+	return !t.witness.away.Load() && (t.witnessLag < calmLag || s.client.pace.callers.Load() < minCallers)
 }
 
 // pingLag returns how long the server keeps PINGs waiting, by those of a trial that began then.

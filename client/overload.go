@@ -52,15 +52,18 @@ func (c *Client) giveWay(ctx context.Context) {
 // ones may have met a partition.
 func (b *batch) noteWait() {
 	c, now, n := b.client, b.client.clock.now(), len(b.calls)
+	excused := b.calls[0].from.distance.Load() + b.longestWait()
+	wait := max(now-b.sentAt-excused, 0)
+	c.pace.wait.average(wait, queueingSamples)
+	waited := time.Duration(n) * wait
 	var calls overload.Calls
 	switch {
 	case b.fills():
 		calls.Fills = n
 	case b.first():
-		calls.First = n
+		calls.First, calls.InLobby = n, waited
 	default:
-		excused := b.calls[0].from.distance.Load() + b.longestWait()
-		calls.Later, calls.Waited = n, time.Duration(n)*max(now-b.sentAt-excused, 0)
+		calls.Later, calls.Waited = n, waited
 	}
 	c.gate.Note(now, calls)
 }
@@ -83,14 +86,25 @@ func (b *batch) begunWith() []byte {
 	return nil
 }
 
-// mayRetry reports false if the batch has been turned away twice. So one busy server fails
-// no session, and a busy region is not asked again and again.
+// mayRetry reports false if the batch has been turned away twice, or resends are too many.
+// So one busy server fails no session, and a busy region is not asked again and again.
 func (b *batch) mayRetry(cause error) bool {
 	if !errors.Is(cause, ErrTurnedAway) || b.begunWith() != nil {
 		return true
 	}
 	b.turnedAway++
-	return b.turnedAway < 2
+	if c, n := b.client, len(b.calls); c.pace.callers.Load() >= minCallers {
+		now := c.clock.now()
+		c.gate.Note(now, overload.Calls{First: n, TurnedAway: n, InLobby: time.Duration(n) * (now - b.sentAt)})
+	}
+	return b.turnedAway < 2 && b.client.pace.restraint.Load() == 0
+}
+
+// keepBudget counts copies and retries against first attempts. Only a crowded client is restrained.
+func (w *watcher) keepBudget() {
+	c := w.client
+	resends := c.counters.hedges.Load() + c.counters.retries.Load()
+	c.pace.restraint.Store(w.budget.Note(c.counters.commands.Load(), resends, c.pace.crowding()))
 }
 
 var endsAsNew = resp.AppendBulk(nil, token.New)

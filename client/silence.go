@@ -67,7 +67,7 @@ func (c *conn) patience() time.Duration {
 	if c.lane == &c.server.lanes[bulkLane] {
 		patience += min(time.Duration(c.unansweredBytes())*byteQuiet, maxBulkQuiet)
 	}
-	return patience
+	return patience + c.server.client.pace.restraint.Load()
 }
 
 func (c *conn) unansweredBytes() (bytes int) {

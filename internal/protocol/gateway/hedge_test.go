@@ -36,6 +36,33 @@ func TestWhenARequestIsHedged(t *testing.T) {
 	}
 }
 
+func TestHedgesBeyondTheBudgetWaitLongerOnABusyNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		reads, hedges uint64
+		silent, alone bool
+		gap, want     stamp.Time
+	}{
+		"within the budget":            {reads: 10_000, hedges: 1000, gap: 4 * ms, want: 18 * ms},
+		"beyond it":                    {reads: 2000, hedges: 1000, gap: 4 * ms, want: (18 + 16*4) * ms},
+		"from a node known for silent": {reads: 2000, hedges: 1000, gap: 4 * ms, silent: true, want: 18 * ms},
+		"to a group that is down":      {reads: 2000, hedges: 1000, gap: 4 * ms, alone: true, want: 18 * ms},
+		"with processors to spare":     {reads: 2000, hedges: 1000, want: 2 * ms},
+	} {
+		n, op := linked(t)
+		p := &op.parts[0]
+		for _, other := range n.routes[0] {
+			other.silent = c.alone
+		}
+		n.flushGap, n.counts.Reads, n.counts.Hedges, p.to.silent = c.gap, c.reads, c.hedges, c.silent
+		for n.tickBudget(); !n.overdue(op, p); {
+			n.env.Mono += ms
+		}
+		if got := n.env.Mono - p.sentAt; got != c.want {
+			t.Errorf("a hedge %s left after %v, want %v", name, got.Duration(), c.want.Duration())
+		}
+	}
+}
+
 func TestAReplicaThatAHedgeBeatIsAvoided(t *testing.T) {
 	n, op := linked(t)
 	deaf := op.parts[0].to
@@ -55,7 +82,7 @@ func TestTheNextRequestsAvoidASlowReplicaForAWhile(t *testing.T) {
 		avoided     bool
 	}{{trip: 13 * ms}, {trip: 15 * ms, avoided: true}, {trip: 40 * ms, later: slowFor}} {
 		for range 100 {
-			n.noteTrip(slow, step.trip, false)
+			n.noteTrip(slow, step.trip, op)
 		}
 		n.env.Mono += step.later
 		if next, _ := n.choose(0, 0); (next != slow) != step.avoided {

@@ -24,10 +24,20 @@ func TestOnlyLastingSlownessPutsHedgesOff(t *testing.T) {
 			for range min(step.trip, 500) {
 				trips.note(step.trip)
 			}
-			trips.tick()
+			trips.tick(0)
 		}
 		if got := trips.usual(); got < step.least || got > step.most {
 			t.Errorf("after %s a trip of %v is usual", step.what, got.Duration())
 		}
+	}
+}
+
+func TestAnswersThatCeaseDoNotPassForQuickOnes(t *testing.T) {
+	trips := trips{mean: 40 * ms}
+	for range 200 {
+		trips.tick(manyAwaited)
+	}
+	if trips.mean != 40*ms {
+		t.Errorf("the mean trip fell to %v", trips.mean.Duration())
 	}
 }

@@ -76,6 +76,8 @@ const (
 
 	// tripTicks is about how many ticks the mean round trip to replicas is taken over.
 	tripTicks = 16
+	// With manyAwaited calls in flight, a tick without answers is no sign of idleness.
+	manyAwaited = 64
 	// A trip is unusual from unusualTrips times the mean. One counts as maxTrip at most.
 	unusualTrips = 3
 	maxTrip      = 70 * ms

@@ -49,8 +49,11 @@ const (
 type Calls struct {
 	// First began a session, Later belong to one under way, and Fills load the cache.
 	First, Later, Fills int
-	// Waited is the sum of the time that the Later ones spent in queues.
-	Waited time.Duration
+	// TurnedAway is how many of the First a server turned away.
+	TurnedAway int
+	// Waited is the sum of the time that the Later ones spent in queues, and InLobby that
+	// which the First spent in a Lobby.
+	Waited, InLobby time.Duration
 }
 
 // tally is the calls since some time.
@@ -61,7 +64,8 @@ type tally struct {
 
 // add takes calls that ended at now. Once a span has passed, it returns all and begins anew.
 func (t *tally) add(now, span time.Duration, calls Calls) (all Calls, took time.Duration) {
-	t.Calls = Calls{t.First + calls.First, t.Later + calls.Later, t.Fills + calls.Fills, t.Waited + calls.Waited}
+	t.Calls = Calls{t.First + calls.First, t.Later + calls.Later, t.Fills + calls.Fills, t.TurnedAway + calls.TurnedAway,
+		t.Waited + calls.Waited, t.InLobby + calls.InLobby}
 	if now-t.since < span {
 		return Calls{}, 0
 	}
@@ -69,12 +73,18 @@ func (t *tally) add(now, span time.Duration, calls Calls) (all Calls, took time.
 	return all, took
 }
 
-func (c Calls) meanWait() time.Duration { return c.Waited / time.Duration(max(c.Later, 1)) }
+// meanWait is zero unless there are sessions under way to protect.
+func (c Calls) meanWait() time.Duration {
+	if c.Later == 0 {
+		return 0
+	}
+	return max(c.Waited/time.Duration(c.Later), c.InLobby/time.Duration(max(c.First, 1)))
+}
 
 // crowd reports whether the calls of a span waited in numbers, and sessions were the load.
 func (c Calls) crowd(span time.Duration) bool {
 	all := c.First + c.Later + c.Fills
-	queued := c.Waited / span // by Little's law
+	queued := (c.Waited + c.InLobby) / span // by Little's law
 	return queued >= standingCalls && c.First*firstShare >= all && 2*c.Fills < all
 }
 
@@ -109,6 +119,9 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 		if g.overloaded || g.windows > 0 {
 			g.congestedUntil.Store(int64(now + 2*window))
 		}
+	}
+	if g.window.TurnedAway >= standingCalls {
+		g.overloaded, g.windows, g.longest = true, 0, 0
 	}
 	if !g.overloaded {
 		return
