@@ -91,6 +91,20 @@ func TestTheNextRequestsAvoidASlowReplicaForAWhile(t *testing.T) {
 	}
 }
 
+func TestReadsOfOneKeyFindASlowReplicaAndWritesDoNot(t *testing.T) {
+	for _, brief := range []bool{true, false} {
+		n, op := linked(t)
+		slow := op.parts[0].to
+		op.brief, op.request.Verb = brief, wire.Write
+		for range 100 {
+			n.noteTrip(slow, 15*ms, op)
+		}
+		if next, _ := n.choose(0, 0); (next != slow) != brief {
+			t.Errorf("with brief %t, avoided is %t", brief, !brief)
+		}
+	}
+}
+
 func TestAReplicaThatStuttersIsAvoidedForLongerEachTime(t *testing.T) {
 	n, op := linked(t)
 	sick := op.parts[0].to
