@@ -36,11 +36,17 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	return c.await(ctx, pending, len(names) == 0, c.probe)
 }
 
-// found does what "waypoint init" does, for each region.
+// found does what "waypoint init" does, for each region. The first founds the cluster, and
+// so is the default home.
 func (c *Cluster) found(ctx context.Context) error {
 	return c.await(ctx, c.members, true, func(ctx context.Context, node clusterfile.Node) error {
 		if !c.plan.Founds(node) {
 			return nil
+		}
+		if first, _ := c.members[0].state(); node.Region != first.Region {
+			if _, err := c.asker.FindMap(ctx, []string{first.HTTP}); err != nil {
+				return err
+			}
 		}
 		return launch.Permit(ctx, node, c.options.Keys)
 	})

@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+)
+
+const counter = "count:seats"
+
+// increment adds one to the counter in a new session, so that only its home orders it.
+func (r *rig) increment(cache *client.Client, within time.Duration) (int64, error) {
+	ctx, cancel := context.WithTimeout(client.WithSession(r.Context(), client.NewSession()), within)
+	defer cancel()
+	return cache.Incr(ctx, counter, 1, 0)
+}
+
+func TestACounterStaysExactWhileItsHomeMovesAndRetires(t *testing.T) {
+	r := small(t, 2)
+	r.serve("eu-west", 1, 3)
+	r.run("region", "add", "eu-west")
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	counting, stop := context.WithCancel(t.Context())
+	defer stop()
+	entries := []string{"us-west-1", "us-west-2", "us-east-1", "us-east-2"}
+	counts := make([][]int64, len(entries))
+	for i, name := range entries {
+		cache := r.Client(name)
+		callers.Go(func() {
+			for last := false; !last; {
+				last = counting.Err() != nil
+				count, err := r.increment(cache, giveUpAfter)
+				if err != nil {
+					t.Errorf("through %s: %v", name, err)
+					return
+				}
+				counts[i] = append(counts[i], count)
+			}
+		})
+	}
+	r.refuses("no region", "home", "set", "count:", "mars")
+	r.run("home", "set", "count:", "eu-west")
+	r.run("home", "set", "count:s", "us-west")
+	r.run("home", "remove", "count:")
+	r.run("home", "remove", "count:s")
+	r.run("home", "set", "", "eu-west")
+	r.run("region", "retire", "eu-west")
+	stop()
+	callers.Wait()
+	for i, count := range slices.Sorted(slices.Values(slices.Concat(counts...))) {
+		if count != int64(i+1) {
+			t.Fatalf("increment %d gave %d", i+1, count)
+		}
+	}
+}
+
+func TestACounterWhoseHomeIsGoneWaitsForTheOperator(t *testing.T) {
+	r := small(t, 2)
+	cache := r.Client("us-east-1")
+	if list, _ := r.try("home", "list"); list != "all other keys  us-east\n" {
+		t.Error("the default home is not the first region")
+	}
+	r.run("home", "set", "count:", "us-west")
+	r.killRegion("us-west")
+	r.run("region", "retire", "us-west", "--gone")
+	if _, err := r.increment(cache, 3*time.Second); err == nil {
+		t.Error("a decision was made with its home gone")
+	}
+	if status, _ := r.try("status"); !strings.Contains(status, "waypoint home resume") {
+		t.Error("status does not say what to do")
+	}
+	r.run("home", "resume")
+	if count, err := r.increment(cache, giveUpAfter); count != 1 || err != nil {
+		t.Errorf("got %d, %v", count, err)
+	}
+}
