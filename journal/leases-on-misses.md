@@ -13,7 +13,7 @@
 - **The caller names itself.** Clients resend by themselves, and the second copy of a request would otherwise be told to wait for the first.
 - **A lease belongs to the version that its miss saw.** After a delete the holder's fill is doomed, so the next miss takes over at once.
 - **No renewal, at first.** A lease lasted 500 ms, so a load of 2 s was made about four times. [It is now renewed](pages-and-slow-loaders.md#a-slow-loader).
-- **Failure.** A row that does not exist would make a crowd load one after another. After two failed loads nobody waits.
+- **Failure.** A row that does not exist would make a crowd load one after another. After two failed loads nobody waits. That stopped working once a failed load was noted in the cache: the note ended the lease, and its count with it. The count now outlasts the lease. With 12 callers of each of 24 keys, and a loader that fails after 7 s, 102 callers had missed a deadline of 32 s; now the slowest takes 21 s, for 288 loads in place of 186.
 
 A caller that cannot reach the cache for 300 ms reads the primary. That moves the cache's load to the database in an outage, which we prefer to aborting the booking.
 

@@ -4,7 +4,6 @@ import pickle
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from contextlib import suppress
 from functools import cache
 from itertools import islice
 from typing import Any, NoReturn
