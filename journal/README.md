@@ -413,7 +413,7 @@ Each entry records one decision, with the problem, the options with their number
 | [late-reads-in-a-healing](late-reads-in-a-healing.md) | where a healing node's time goes, and what a link allows in a second | open |
 | [tombstones-counted-out-twice](tombstones-counted-out-twice.md) | `DBSIZE` counted keys that were gone | fixed |
 | [leases-in-a-row](leases-in-a-row.md) | the disk's bound between brief fills | open |
-| [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | open |
+| [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | one flight, and copies of what TCP has not delivered |
 | [logs-that-nobody-reads](logs-that-nobody-reads.md) | nodes that their logs' reader blocked or ended | fixed |
 
 ## Bugs in recovery and membership

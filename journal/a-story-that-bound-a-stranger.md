@@ -42,3 +42,9 @@ A third model read the tests that start nodes, and changed ten more checks. A fo
 `writeComesLate` had failed once by itself. It and the first two failed with a lagging floor or an early clock; the others were not made to fail. `TestDemo` and the frozen upgrade archives make like assumptions, passed with that lag, and are unchanged.
 
 The fourth model found three changes that were not as strict. `TestLargeReadsAreAnswered` had lost its new sessions, and the wait in `TestARefusedAtomicWriteHarmsNoOtherGroup` had delayed its fault. Both are mended. `TestAnExportFromBehindALongCutCountsAsOld` had been right, and is put back: its new wait went round a real bug in exports.
+
+## A token without the delete
+
+The new check failed once in about 350 stalled runs: the miss's token had no time of the east beyond the fill. This is open, and the check is unchanged.
+
+The wrong guess was a stand-in. A stall can make the east commit a delete late, and the west may then commit it again in its own name. A reader's token would cover it by a time of the west, so the check would be too narrow. But in a trial on one replica, that reader's time for the east was still past the fill. `passClaims` raises it to a floor, and the stand-in also keeps its dependency on the story's first delete.

@@ -31,3 +31,9 @@ One test failed, as steal rose to 11% half-way through it. `TestSessionsThatCros
 In the second run the same test failed in the same way, with 3.2 and then 16.5 ms, and two tests of long links failed with 12% and 18% stolen. Twice at one place in the order points to a neighbour in the other lane, though that was not shown. So the timed tests now run one at a time, which should add about seven minutes. In the first nine minutes of such a run, only [the healing through a short queue](a-late-healing-through-a-short-queue.md) failed, and for a cause of its own.
 
 We also guessed that a node had begun needless rounds. Raising their threshold from 20 to 120 µs changed nothing clear in four runs, under 8 to 19% of steal.
+
+## A twin as the yardstick
+
+In four runs of `TestSessionsThatCrossACutSpareLocalOnes`, the cut changed the median session by 0.7 to 1.6 times, and its write and its reads alike. So we found no step in the product to mend.
+
+A version that compared with an uncut twin cluster, timed in the same seconds, had ratios of 0.55 to 1.47 in 14 runs. Against the seconds before, the same runs had 0.15 to 3.5. But the machine was overloaded, with p99s mostly over 100 ms, and a twin on the same cores may hide a cost of the cut. It was not shown to be as strict, so the test is unchanged.
