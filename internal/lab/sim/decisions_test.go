@@ -403,3 +403,13 @@ func TestDecisionsOfAnHeirWaitForAllThatSurvives(t *testing.T) {
 		w.expectReply(heir[0], w.seatDecision("INCR"), "2")
 	})
 }
+
+func TestSchedulesWithDecisionsThatOnceFailed(t *testing.T) {
+	for story, seed := range map[string]uint64{
+		"the delete for a lost commit record goes to no key": 111068,
+	} {
+		if result := Run(seed, Options{Decisions: true}); result.Err != nil {
+			t.Errorf("%s: %v\nreplay: %s", story, result.Err, result.Replay())
+		}
+	}
+}

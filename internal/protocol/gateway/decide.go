@@ -98,7 +98,7 @@ func (c *decide) applyFound(g *Gateway) {
 		return
 	}
 	change := &a.changes[0]
-	change.Key, change.Value, c.applied = bytes.Clone(change.Key), bytes.Clone(change.Value), a.mark
+	change.Key, change.Value, c.applied = bytes.Clone(c.Keys[0]), bytes.Clone(change.Value), a.mark
 	g.apply(a, c.Token)
 }
 
