@@ -45,6 +45,8 @@ The fourth model found three changes that were not as strict. `TestLargeReadsAre
 
 ## A token without the delete
 
-The new check failed once in about 350 stalled runs: the miss's token had no time of the east beyond the fill. This is open, and the check is unchanged.
+The new check failed once in about 350 stalled runs: the miss's token had no time of the east beyond the fill.
 
 The wrong guess was a stand-in. A stall can make the east commit a delete late, and the west may then commit it again in its own name. A reader's token would cover it by a time of the west, so the check would be too narrow. But in a trial on one replica, that reader's time for the east was still past the fill. `passClaims` raises it to a floor, and the stand-in also keeps its dependency on the story's first delete.
+
+The story takes region 0 for the east. But `waypoint dev` let all regions found the cluster at once, so a stall could put the west first. With the west made to found, the story fails in just that way. Dev now founds its first region before the others, and the check is unchanged. The log of the one failure is gone, so it was not shown that the west had founded there.
