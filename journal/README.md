@@ -83,7 +83,8 @@ Each entry records one decision, with the problem, the options with their number
 | [a-tail-for-the-journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
-| [a-store-in-shared-memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | built, and not yet used by nodes |
+| [a-store-in-shared-memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | current |
+| [a-restart-that-keeps-memory](a-restart-that-keeps-memory.md) | planned restarts and upgrades with no replay | current |
 | [one-record-and-one-merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
 | [a-ttl-change-beside-a-fill](a-ttl-change-beside-a-fill.md) | an `EXPIRE` that a fill undid, and one that cancelled a fill | current |
 | [a-ttl-change-that-finds-nothing](a-ttl-change-that-finds-nothing.md) | an `EXPIRE` of an evicted key, and a late extension | current |

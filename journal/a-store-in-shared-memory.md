@@ -1,6 +1,6 @@
 # A store in shared memory
 
-The store can be read from another process. No node turns that on yet, since no other process answers reads.
+The store can be read from another process. On Linux every node keeps its arenas there, so that they [outlast a planned restart](a-restart-that-keeps-memory.md).
 
 ## The problem
 
@@ -54,7 +54,3 @@ Neither side has been tuned. A profile shows mostly waits for memory.
 - Reads from another process do not count towards eviction's ranks.
 - A shared store takes two of its arena's 65,535 owners.
 - The barriers for arm64 compile, but have not been run.
-
-**Restarts that keep memory.** Nothing in the file is a pointer, and it outlives its writer. A clean stop would have to save the allocator's stacks and the stores' counts and calendars, and pass the file on. Unsettled entries would come from the journal's end. The root's layout number tells whether the memory is of this release.
-
-**Over 160 GiB.** That limit is each arena's, from its 36-bit addresses. A node already has several, so it needs one for each 160 GiB and a limit for each, and no wider slot.

@@ -36,4 +36,13 @@ The rebuild shows the second change alone, and the bytes copied show the third. 
 
 - A copy of changes still scans every key. It resends every fill, and all that was written in the minute before the absence. After any loss or retirement it resends everything.
 - A source judges only its own calls. The copier protects itself by its grant, as before.
-- No node of over 1.2 GB was tried.
+
+## Further changes
+
+- **The sketch of reads grows by 256 KiB a step.** A key whose line is yet to be copied uses the original, so no count changes. On the way to 60 million keys, the longest step of `BenchmarkGrowingTheSketch` was 1,049, 874 and 1,057 ms, and is now 10, 13 and 12 ms. Those turns shared their cores with a loaded cluster, and the mean step is under 0.1 ms. A cold touch went from 443, 384 and 319 ns to 419, 488 and 414.
+- **An operator's cap is at the copier.** It simply asks later. A source that held back would be taken for dead after 2 s, and a cap on it would not bound what one node takes from several. Active replicas ignore the cap, since convergence waits for them. Its first form forgave debts as other pacers do, and the simulator showed a copy passing the cap.
+- **One rule sets the memory limit in force.** It is the operator's, or less if the largest arena would pass 160 GiB first. A node that evicts comes down to a lower limit 1% at a time, since one that is over its limit evicts with the lock held.
+
+## Measured by one command
+
+`bench/repair.sh` runs each job under the checked workload; see [the figures](../docs/performance.md#restarts-and-repairs).

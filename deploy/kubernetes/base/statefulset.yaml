@@ -8,6 +8,7 @@ spec:
   # The first pod is not ready until there are pods in three zones.
   podManagementPolicy: Parallel
   # A rolling update would stop a pod while another is down. ../roll replaces them safely.
+  # A new pod replays its journal, since a container's memory ends with it.
   updateStrategy: {type: OnDelete}
   template:
     spec:
