@@ -40,7 +40,7 @@ func (c *plainSession) runDecisions() {
 			c.fail(c.plainWriteFailure(err).Error())
 		}
 		if len(c.out) > smallBytes {
-			c.submit()
+			c.makeRoom()
 		}
 	}
 }

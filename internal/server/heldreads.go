@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // runMixedReads answers any run of reads from one snapshot if it can, as runReads does GETs.
 func (c *plainSession) runMixedReads() {
 	h := &c.held
-	if len(h.reads) == 1 {
+	if len(h.reads) == 1 && !keycmd.Selects(h.reads[0].command) {
 		c.readAlone(h.reads[0], h.keys)
 		return
 	}
@@ -29,8 +30,12 @@ func (c *plainSession) runMixedReads() {
 			c.answerRead(read, h.keys[first], r.Results[first:end])
 		case refused, unanswered != nil && slices.Contains(unanswered[first:end], true):
 			c.fail(err.Error())
+		case err == nil && keycmd.Selects(read.command) && c.readInPlace(h.keys[first:end], read.command):
 		default:
 			c.readAlone(read, h.keys[first:end])
+		}
+		if read.command != nil && len(c.out) > smallBytes { // its reply may be far larger than the value
+			c.makeRoom()
 		}
 	}
 	if together {
@@ -52,6 +57,27 @@ func (c *plainSession) answerRead(read heldRead, key []byte, results []gateway.R
 	}
 }
 
+// readInPlace answers from this node's replica, if it can, without a copy of the value.
+// The session must have just made a plain read of the key, so that it covers all that one would see.
+func (c *plainSession) readInPlace(keys [][]byte, command []byte) (answered bool) {
+	spot, held := c.host.Spot(keys[0])
+	if !held {
+		return false
+	}
+	read, now := gateway.LocalRead{Keys: keys, Spots: []gateway.Spot{spot}, Token: new(c.session)}, c.host.Now()
+	c.host.LocalRead(func(reader gateway.Reader) bool {
+		if answered = reader.Read(&read); answered {
+			c.out = appendOutcome(c.out, c.version, keycmd.Call{Command: command, Now: now}, stateInPlace(&read.Values[0]))
+		}
+		return false
+	})
+	if answered {
+		c.session.Merge(read.Token)
+		c.order.reading, c.order.beats = true, 0
+	}
+	return answered
+}
+
 func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 	switch {
 	case !read.needsValues():
@@ -61,9 +87,6 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 	case read.command != nil:
 		if err := c.withValues(keys, func(r []gateway.Result) { c.answerRead(read, keys[0], r) }); err != nil {
 			c.fail(err.Error())
-		}
-		if len(c.out) > smallBytes {
-			c.submit()
 		}
 	case read.array:
 		c.runSnapshot(keys)

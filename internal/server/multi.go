@@ -304,6 +304,7 @@ func (c *plainSession) execReads(queue []queued) error {
 		}
 	}
 	return read(keys, func(results []gateway.Result) {
+		start := len(c.out)
 		c.out = resp.AppendArray(c.out, len(queue))
 		for _, q := range queue {
 			if own := results[:len(q.changes)]; q.verb == readVerb {
@@ -311,7 +312,10 @@ func (c *plainSession) execReads(queue []queued) error {
 			} else {
 				c.out = resp.AppendInt(c.out, countFound(own))
 			}
-			results = results[len(q.changes):]
+			if results = results[len(q.changes):]; len(c.out)-start > keyspace.MaxReadBytes {
+				c.out = c.appendError(c.out[:start], gateway.ErrTooLarge.Error())
+				return
+			}
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/script"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -91,6 +92,10 @@ func (c *plainSession) decideKey(args [][]byte) error {
 
 func stateOf(r *gateway.Result) keycmd.State {
 	return keycmd.State{Found: r.Found, Type: decider.TypeOf(r.Type), Value: r.Value, Deadline: r.Expires}
+}
+
+func stateInPlace(v *wire.Value) keycmd.State {
+	return keycmd.State{Found: v.Found, Type: decider.TypeOf(v.Type), Value: v.Bytes, Deadline: v.Expires}
 }
 
 // isCollection reports whether a read has found a value other than a string.

@@ -102,6 +102,10 @@ func TestALargeHashIsReadWithAToken(t *testing.T) {
 			t.Errorf("%s is %.50s", field, got)
 		}
 	}
+	session = string(c.Do("WP.DO", "k", session, "ID", rawresp.NewID(0), "EXPIREAT", "4000000000").Elems[0].Text)
+	if got := afterToken(c.Do("WP.READ", "k", session, "EXPIRETIME")); got != "*[:4000000000]" {
+		t.Errorf("the deadline is %s", got)
+	}
 	c.Expect("WP.GET k "+session, "-WRONGTYPE")
 }
 

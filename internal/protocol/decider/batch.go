@@ -37,7 +37,7 @@ func (d *Decider) evaluate() *batch {
 		b.calls, b.Receipts = make([]*call, 0, n), make([]wire.Receipt, 0, n)
 	}
 	d.queue = slices.DeleteFunc(d.queue, func(c *call) bool {
-		return b.bytes < batchBytes && b.work < batchWork && d.consider(c, b)
+		return d.hasRoom(b, c) && d.consider(c, b)
 	})
 	slices.SortFunc(b.changed, func(x, y *cell) int { return bytes.Compare(x.key, y.key) })
 	for _, changed := range b.changed {
@@ -54,6 +54,18 @@ func (d *Decider) evaluate() *batch {
 		b.Past.Merge(&d.turn.estate.past)
 	}
 	return b
+}
+
+// hasRoom reports whether the batch may take a call. A key has one result however many calls change
+// it, so its own value does not count against them.
+func (d *Decider) hasRoom(b *batch, c *call) bool {
+	bytes := b.bytes
+	if bytes >= batchBytes {
+		if cell := d.cells[string(c.key())]; cell != nil && cell.hasResult {
+			bytes -= len(cell.state.Value)
+		}
+	}
+	return bytes < batchBytes && b.work < batchWork+workPerByte*b.bytes
 }
 
 // consider runs a call, refuses it or finds its receipt. It reports false if the call must wait.

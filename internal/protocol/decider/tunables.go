@@ -15,6 +15,8 @@ const (
 	// nanoseconds. The node serves nobody else meanwhile.
 	batchBytes = 256 << 10
 	batchWork  = 1_000_000
+	// workPerByte is about what it takes to replicate one. A batch may work that much longer, to share the cost.
+	workPerByte = 4
 	// maxSpareCalls and spareBytes bound the calls that are kept for reuse, and their buffers.
 	maxSpareCalls = 4096
 	spareBytes    = 256

@@ -155,6 +155,9 @@ func (e *entry) put(value []byte) (added bool) {
 func (c *collection) lookUp(names [][]byte, step int) []*entry {
 	const fewNames = 8
 	count := (len(names) + step - 1) / step
+	if count == 1 {
+		return []*entry{c.find(names[0])}
+	}
 	entries, distinct := make([]*entry, count), make([]entry, 0, count)
 	var index map[string]*entry
 	if count > fewNames {
@@ -192,7 +195,33 @@ func (c *collection) lookUp(names [][]byte, step int) []*entry {
 	return entries
 }
 
-func (c *collection) find(name []byte) *entry { return c.lookUp([][]byte{name}, 1)[0] }
+// find is lookUp for one name.
+func (c *collection) find(name []byte) *entry {
+	for at := c.skip(0, name); at < len(c.body); {
+		found, value, next := c.entryAt(at)
+		if bytes.Equal(found, name) {
+			return &entry{name: name, value: value, present: true, from: at, to: next}
+		}
+		at = c.skip(next, name)
+	}
+	return &entry{name: name}
+}
+
+// skip passes over the short entries that differ from a name in their length or last byte. It makes no calls, for speed.
+func (c *collection) skip(at int, name []byte) int {
+	const longer = 0x80 // the first length that takes two bytes
+	body, paired := c.body, c.paired()
+	for len(name) > 0 && at+longer < len(body) && body[at] < longer {
+		next := at + 1 + int(body[at])
+		if int(body[at]) == len(name) && body[next-1] == name[len(name)-1] || paired && body[next] >= longer {
+			break
+		}
+		if at = next; paired {
+			at += 1 + int(body[next])
+		}
+	}
+	return at
+}
 
 // save stores the collection with the changes that were made to its entries.
 func (r *Runner) save(c collection, entries ...*entry) {

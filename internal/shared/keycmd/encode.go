@@ -66,6 +66,18 @@ func Writes(command []byte) bool {
 	return len(command) > 0 && command[0] != codeReadOnlyScript && (int(command[0]) >= len(specs) || specs[command[0]].Writes)
 }
 
+// Selects reports whether an encoded command quickly reads what is usually a small part of a value.
+func Selects(command []byte) bool {
+	if len(command) == 0 || int(command[0]) >= len(specs) {
+		return false
+	}
+	switch specs[command[0]].Name {
+	case "get", "mget", "hgetall", "hkeys", "hvals", "smembers", "hscan", "sscan", "zscan":
+		return false
+	}
+	return !Writes(command)
+}
+
 // decode reverses Encode. The Spec is nil for any other bytes.
 func decode(command []byte, args [][]byte) (*Spec, [][]byte) {
 	if len(command) == 0 || int(command[0]) >= len(specs) {

@@ -45,9 +45,13 @@ func (r *Runner) getField(args [][]byte) error {
 }
 
 func (r *Runner) getFields(args [][]byte) error {
-	hash := r.open(Hash)
+	hash, size := r.open(Hash), 0
 	r.out = r.out.Array(len(args))
 	for _, field := range hash.lookUp(args, 1) {
+		if size += len(field.value); size > MaxReplyBytes { // a field may be named again and again
+			r.broken = errLargeReply
+			break
+		}
 		r.out = r.out.bulkOrNull(field.value, field.present)
 	}
 	return nil
