@@ -151,9 +151,13 @@ export abstract class Decisions {
   }
 }
 
-/** It throws for the bytes that another client may have stored, since two such names could come out alike. */
-const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
-const textOf = (bytes: Buffer): string => UTF8.decode(bytes);
+const STRICT_UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+/** It throws for the other bytes that another client may have stored, since two such names could come out alike. */
+function textOf(bytes: Buffer): string {
+  const text = bytes.toString();
+  return text.includes("\ufffd") ? STRICT_UTF8.decode(bytes) : text;
+}
 
 /** A string would be spread into its characters. */
 function listOf<T>(words: readonly T[]): readonly T[] {

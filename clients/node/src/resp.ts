@@ -10,6 +10,7 @@ const MAX_LINE = 64 << 10;
 const MAX_LENGTH = 64 << 20;
 const MAX_DEPTH = 16;
 const CRLF = "\r\n";
+const [MINUS, ZERO] = [45, 48];
 
 /** It copies Buffers, since their owner may change them while an abandoned copy of a write has yet to leave. */
 export function encode(words: readonly Argument[]): string | Buffer {
@@ -42,8 +43,10 @@ export class Decoder {
     const data = this.#chunks.length === 1 ? chunk : Buffer.concat(this.#chunks);
     let at = 0;
     for (let end = data.indexOf(10); end >= 0; end = data.indexOf(10, at)) {
-      const [kind, line] = [String.fromCharCode(data[at]!), data.toString("utf8", at + 1, end - 1)];
-      const number = numberIn(kind, line);
+      const kind = String.fromCharCode(data[at]!);
+      const counted = kind === "$" || kind === "*";
+      const line = counted ? "" : data.toString("utf8", at + 1, end - 1);
+      const number = counted ? lengthIn(data, at + 1, end - 1) : integerIn(kind, line);
       const next = end + 1 + (kind === "$" && number >= 0 ? number + CRLF.length : 0);
       if ((this.#missing = next - data.length) > 0) break;
       if (data[end - 1] !== 13 || data[next - 2] !== 13 || data[next - 1] !== 10 || this.#arrays.length > MAX_DEPTH) throw notResp();
@@ -70,11 +73,21 @@ export class Decoder {
 
 const notResp = () => new Error("its reply is not RESP");
 
-/** An integer's value, or the length of a string or an array, where -1 stands for none. */
-function numberIn(kind: string, line: string): number {
+/** The length of a string or an array, where -1 stands for none. */
+function lengthIn(data: Buffer, from: number, to: number): number {
+  if (to === from + 2 && data[from] === MINUS && data[from + 1] === ZERO + 1) return -1;
+  let length = from < to ? 0 : NaN;
+  for (let at = from; at < to; at++) {
+    const digit = data[at]! - ZERO;
+    length = digit >= 0 && digit <= 9 ? 10 * length + digit : NaN;
+  }
+  if (length <= MAX_LENGTH) return length;
+  throw notResp();
+}
+
+function integerIn(kind: string, line: string): number {
   if (kind === "+" || kind === "-") return 0;
-  const number = /^-?\d+$/.test(line) ? Number(line) : NaN;
-  if (kind === ":" ? Number.isInteger(number) : "$*".includes(kind) && number >= -1 && number <= MAX_LENGTH) return number;
+  if (kind === ":" && /^-?\d{1,19}$/.test(line)) return Number(line);
   throw notResp();
 }
 
