@@ -89,6 +89,9 @@ func (o *RowOptions) allowsStandby(ctx context.Context) bool {
 // returned without being cached. Stats counts that, and the default slog.Logger is warned.
 // Either way, no later read-through gives the session an older row. An error may say that
 // there is no row, so for a minute that key's loads ask the primary.
+//
+// A session that has set or read a value, which no database has, loads only after a miss.
+// If the cache is unreachable, it waits or fails as Get does.
 func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
 	f := filler{client: c, opts: RowOptions{TTL: ttl}, from: Primary, loader: valueLoader(load)}
 	return f.getOne(ctx, key)

@@ -68,6 +68,7 @@ Each entry records one decision, with the problem, the options with their number
 | [python-client](python-client.md) | one core for blocking and asyncio calls | current |
 | [fakes-and-spans](fakes-and-spans.md) | fakes that show a dropped token | current |
 | [streams-by-marks](streams-by-marks.md) | carrying a stream's session without trailers | current |
+| [decisions-in-the-clients](decisions-in-the-clients.md) | typed decisions, their fakes, Django's counters, and what they cost | current |
 | [handles-in-nodejs](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
 | [python-never-guesses](python-never-guesses.md) | sessions in generators, and Django's logout | current |
 | [finding-a-dropped-token](finding-a-dropped-token.md) | rollouts, clients' names, `WP.TOKEN` and a store for express-session | current |

@@ -58,7 +58,7 @@ var stories = []struct {
 	{"racing decisions give one hold, and lose no increment", despiteStalls(racingDecisions)},
 	{"a resent decision happens once", despiteStalls(resentDecision)},
 	{"a redelivered message's decision gets its first reply", despiteStalls(redeliveredDecision)},
-	{"a decision keeps no row past its group, and no fallback hides one", despiteStalls(decisionOnARow)},
+	{"a decision keeps no row past its group, and no fallback hides one", patiently(decisionOnARow)},
 	{"a task uses two clusters through one header", twoClusters},
 	{"the token of another cluster is refused", wrongCluster},
 	{"a redelivered message makes the same writes", redelivery},

@@ -18,10 +18,21 @@ const buyersInARegion = 4
 // ticketOffice sells seats in one region. Its answer names the buyer who has the seat.
 // The seat's key is decided in one region, so offices everywhere name the same buyer.
 func ticketOffice(cache *client.Client, seat string) http.Handler {
-	const buy = "POST /buy/{id}"
-	return wphttp.Handler(route(buy, func(ctx context.Context, buyer string) ([]byte, error) {
+	const pattern = "POST /buy/{id}"
+	return wphttp.Handler(route(pattern, func(ctx context.Context, buyer string) ([]byte, error) {
 		return cache.GetOrSet(ctx, "seat:"+seat, []byte(buyer), time.Hour)
-	}), buy)
+	}), pattern)
+}
+
+// buy asks again after a failure. That is safe: a buyer whose first request won is told so by the second.
+func buy(ctx context.Context, office, buyer string) (holder string, err error) {
+	for try := range 4 {
+		time.Sleep(time.Duration(try) * time.Second)
+		if holder, err = call(ctx, http.DefaultClient, http.MethodPost, office+"/buy/"+buyer); err == nil {
+			break
+		}
+	}
+	return holder, err
 }
 
 // sellLastSeat has buyers in every region ask for one seat at once.
@@ -33,7 +44,7 @@ func sellLastSeat(ctx context.Context, out io.Writer, s *stage) error {
 		for i := r * buyersInARegion; i < (r+1)*buyersInARegion; i++ {
 			names[i] = fmt.Sprintf("buyer-%d-in-%s", i+1, region)
 			buyers.Go(func() (err error) {
-				told[i], err = call(ctx, http.DefaultClient, http.MethodPost, office+"/buy/"+names[i])
+				told[i], err = buy(ctx, office, names[i])
 				return err
 			})
 		}

@@ -191,6 +191,7 @@ export class Client extends Decisions {
    * Of the callers in a region that miss a key together, one loads it and the others wait. If the cache is full,
    * unreachable or not the user's to write, or `load` takes over a minute, its result is not cached. `fallbacks` counts
    * that, and the process gets a WaypointWarning. Either way, no later read-through gives the session an older row.
+   * A session that has set or read a value, which no database has, loads only after a miss, and otherwise fails as `get` does.
    */
   async getOrLoad(key: string, load: () => Promise<string | Uint8Array>, options: LoadOptions = {}): Promise<Buffer> {
     return new Filler(this.#quick, options, async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);

@@ -162,7 +162,8 @@ class Client(_Base, Decisions):
         the callers in a region that miss a key together, one loads it and the others wait. If the cache is full,
         unreachable or not the user's to write, or `load` takes over a minute, its result is returned without being
         cached. `fallbacks` counts that, and the logger "waypoint" is warned. Either way, no later read-through gives
-        the session an older row.
+        the session an older row. A session that has set or read a value, which no database has, loads only after a
+        miss, and otherwise fails as `get` does.
 
         After `wait` seconds of waiting for another caller's load, the call fails with TRYAGAIN. By default it waits
         while that load is alive, and falls back after a minute.
