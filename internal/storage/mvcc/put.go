@@ -21,10 +21,14 @@ func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
 }
 
 // putEntry is put for an entry.
-func (s *Store) putEntry(e *Entry) {
+func (s *Store) putEntry(e *Entry, p *plan) {
 	var at slot
 	at.had = s.settled.Seek(&at.place, e.Hash, e.Key, &at.old)
-	if history, ok := s.joiner.overwrite(&at.old, e); ok {
+	history, ok := p.history.bytes(), p.holdsFor(&at.old)
+	if !ok {
+		history, ok = s.joiner.overwrite(&at.old, e)
+	}
+	if ok {
 		r := e.Record
 		r.History = history
 		s.replace(&at, e.Hash, e.Key, &r)

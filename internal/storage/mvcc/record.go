@@ -37,6 +37,9 @@ const (
 
 // KindOf returns a record's kind. A merged record can be of several, and then has the last of them.
 func KindOf(r *Record) Kind {
+	if bare(r.History) {
+		return Kind(r.Flags)
+	}
 	if len(r.History) >= retimingBytes && r.History[0] == itemRetiming {
 		return TTLChange
 	}

@@ -9,6 +9,9 @@ import (
 
 // Two ways to skip a join. Tests hold both to its results.
 
+// bare reports whether a history has no retiming, mark or lead, which all come before its dots.
+func bare(history []byte) bool { return len(history) == 0 || history[0]%(1<<labelBits) < itemSeen }
+
 // overwrite is join for nearly every write: a new set or delete with no revision, above
 // a record whose history has nothing but dots. It returns the history of the result,
 // which is good until the next call, or false if this is another case.
