@@ -19,8 +19,10 @@ type ring struct {
 	root  *ringRoot
 	arena *slab.Arena
 	owner slab.OwnerID
-	// head is the position of the next item.
-	head uint64
+	// head is the position of the next item, and the room has been fetched up to expected.
+	head, expected uint64
+	// live is at or past the tail, and every item before it is gone.
+	live uint64
 }
 
 type ringRoot struct {
@@ -96,7 +98,7 @@ func (r *ring) rebuild(size int, fill func()) {
 	}
 	// An empty bucket's zero lies below the tail.
 	r.ringMemory, r.root.place, r.root.tail, r.head = ringMemory{}, 0, uint64(size), uint64(size)
-	if size > 0 {
+	if r.expected, r.live = 0, r.head; size > 0 {
 		r.owner = r.arena.Register(func(_, to slab.Ref) { r.moveTo(to, size) })
 		r.moveTo(r.arena.Alloc(r.owner, ringBlockBytes(size)), size)
 		clear(r.newest)
@@ -140,16 +142,19 @@ func (r *ring) add(e *Entry) bool {
 
 // makeRoom moves the tail until so many bytes are free at the head, if it can.
 func (r *ring) makeRoom(bytes int) bool {
-	tail, needed := r.root.tail, r.head+uint64(bytes)-uint64(r.size())
-	if tail >= needed {
-		return true
+	needed := r.head + uint64(bytes) - uint64(r.size())
+	if r.root.tail < needed { // readers share its cache line, so it moves seldom
+		r.passGone()
+		seqlock.Store(&r.root.tail, r.live)
 	}
-	// Readers share the tail's cache line, so it moves in strides.
-	for tail < min(needed+ringStrideBytes, r.head) && r.item(tail).gone != 0 {
-		tail += r.item(tail).bytes
+	return r.root.tail >= needed
+}
+
+// passGone costs least just after entries were removed, while their items are in the processor's cache.
+func (r *ring) passGone() {
+	for r.live < r.head && r.item(r.live).gone != 0 {
+		r.live += r.item(r.live).bytes
 	}
-	seqlock.Store(&r.root.tail, tail)
-	return tail >= needed
 }
 
 func (r *ring) write(e *Entry, bytes int) {
@@ -160,7 +165,9 @@ func (r *ring) write(e *Entry, bytes int) {
 		valueBytes: uint32(len(e.Value)), keyBytes: uint16(len(e.Key)), historyBytes: uint16(len(e.History)),
 		origin: e.Origin, coordinator: e.Coordinator, flags: e.Flags, valueType: e.Type, packed: e.Packed, homebound: e.Homebound,
 	}
-	if it.older >= r.root.tail && it.peak.Less(r.item(it.older).peak) {
+	if it.older < r.live {
+		it.older = 0
+	} else if it.peak.Less(r.item(it.older).peak) {
 		it.peak = r.item(it.older).peak
 	}
 	data := append(append(r.from(r.head)[:itemHeaderBytes], e.Key...), e.History...)
