@@ -13,6 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // multi is an open transaction. Its sets and deletes become one atomic write, and so do
@@ -60,10 +61,11 @@ const (
 func (v verb) onlyReads() bool { return v == existsVerb || v == readVerb }
 
 var (
-	errNestedMulti   = errors.New("ERR MULTI calls can not be nested")
-	errAborted       = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
-	errLongMulti     = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
-	errLargeExpiries = fmt.Errorf("ERR with the values whose TTLs it changes, this transaction is over the limit of %d bytes; "+
+	errNestedMulti    = errors.New("ERR MULTI calls can not be nested")
+	errAborted        = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
+	errRetimesDecided = errors.New("ERR a transaction of several keys cannot change the TTL of a decided value; nothing was written")
+	errLongMulti      = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
+	errLargeExpiries  = fmt.Errorf("ERR with the values whose TTLs it changes, this transaction is over the limit of %d bytes; "+
 		"nothing was written, so split it, or send it as a pipeline without MULTI", keyspace.MaxValueBytes)
 )
 
@@ -193,7 +195,9 @@ func (c *plainSession) exec([][]byte) error {
 	case len(m.queue) > 0 && m.queue[0].verb.onlyReads():
 		return c.execReads(m.queue)
 	default:
-		err = c.execWrites(m.queue)
+		if err = c.execWrites(m.queue); errors.Is(err, errRetimesDecided) && m.oneKey.obstacle == nil {
+			err = c.execDecision(&m.oneKey, nil)
+		}
 	}
 	if err != nil {
 		return c.plainWriteFailure(err)
@@ -238,6 +242,9 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
 	return c.withOutlines(keys, func(found []gateway.Result) error {
+		if found[0].Found && found[0].Type != table.String {
+			return errRetimesDecided
+		}
 		for _, i := range plan.expiries {
 			if at, lone := slices.BinarySearchFunc(keys, queue[i].changes[0].Key, bytes.Compare); lone {
 				plan.pretend(i, &queue[i], &found[at])

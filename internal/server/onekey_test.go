@@ -129,6 +129,8 @@ func TestOnlyReadsOrOnlyBlindWritesMaySpanKeys(t *testing.T) {
 		MULTI; INCR @a; DEL @a @b; EXEC => +OK; +QUEUED; -ERR a script, a WATCH, or; -EXECABORT
 		MSETNX @a 1 @b 2; EVAL "return 1" 2 @a @b; EXISTS @a @b => -ERR a script; -ERR a script; :0
 		MULTI; SADD @a x; INCR @a; EVAL "return redis.call('SCARD', KEYS[1])" 1 @a; EXEC => +OK; +QUEUED; +QUEUED; +QUEUED; *[:1 -WRONGTYPE
+		MULTI; EXPIRE @a 900; SET @b 1; EXEC => +OK; +QUEUED; +QUEUED; -ERR a transaction of several keys
+		MULTI; EXPIRE @a 900; PERSIST @a; EXEC => +OK; +QUEUED; +QUEUED; *[:1 :1]
 		MULTI; SMEMBERS @a; GET @b; EXISTS @a @b; EXEC => +OK; +QUEUED; +QUEUED; +QUEUED; *[*[$x] _ :1]`)
 }
 
