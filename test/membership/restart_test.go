@@ -73,6 +73,19 @@ func TestRestartChecksTheBinaryAndSettings(t *testing.T) {
 		t.Fatalf("a refused restart changed the processes from %v to %v", before, after)
 	}
 
+	// Another protocol is taken if every node changes to it at once.
+	write(binary, `#!/usr/bin/env bash
+		[[ $* == *--check ]] || exec -a "$0" "$0.old" "$@"
+		"$0.old" "$@" | sed 's/protocol":/&99/g'`)
+	r.refuses("--together", "restart")
+	r.run("restart", "--together")
+	for name, process := range processes() {
+		if process == before[name] {
+			t.Errorf("%s was not restarted", name)
+		}
+		before[name] = process
+	}
+
 	// What runs next is the file that is now at the old name.
 	write(binary, fmt.Sprintf("#!/bin/sh\necho \"$*\" >%[1]s.ran\nexec %[1]s.old \"$@\"", binary))
 	r.run("restart", name)
