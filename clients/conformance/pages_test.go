@@ -12,6 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // page reads keys through. Its database returns "value revision" or "" for each key of a query.
@@ -83,6 +86,10 @@ func pageOfRows(s *stage) {
 	s.want("ok", s.east, step{Op: "invalidate", Group: s.key("other")})
 	want("primary,primary", "primary:y@other", s.west, one, other)
 
+	// Only a session that has met no Set falls back. This one has the same past otherwise.
+	past := testutil.Must(token.Parse([]byte(s.token)))
+	past.Values = false
+	s.token = past.String()
 	want("any,primary,nil", "primary:d,none", s.refusing("TRYAGAIN", "WP.LOAD"), "a", "d", "none")
 	want("primary,primary", "primary:a,b", s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), "a", "b")
 	want("primary,primary", "primary:a,b", s.west, "a", "b")
