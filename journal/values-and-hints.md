@@ -25,4 +25,4 @@ A session set 399, the cache fell silent, and its read-through call gave the dat
 | A new format byte | Released Go clients keep such tokens joined, so a fan-out of 300 calls would carry 300 tokens. |
 | Padding the token's last varint | A write of age zero in regions 4 to 7 ends with the same two bytes. The first test showed that. |
 
-The bit is a padding byte in the era's varint, which every release parses. It does not follow a dependency through a fill or a delete: if A sets one key and then loads another, a reader of that row may still fall back on the first. Carrying the bit in fills would spread it to every session that shares a row with one that sets anything, which ends the fallback. The story "no fallback hides a value that the session has set or read" tests all three clients.
+The bit is a padding byte in the era's varint, which every release parses. It does not follow a dependency through a fill or a delete: if A sets one key and then loads another, a reader of that row may still fall back on the first. Carrying the bit in fills would spread it to every session that shares a row with one that sets anything, which ends the fallback. So that case is still a known issue. The story "no fallback hides a value that the session has set or read" tests all three clients.
