@@ -210,7 +210,7 @@ func (g *generator) share() float64 {
 func (g *generator) showProgress(ctx context.Context) {
 	const settle = 1600 * time.Millisecond
 	fmt.Fprintln(g.progress, report.TimelineHeader)
-	for second := 0; sleep(ctx, time.Until(g.meter.start.Add(time.Duration(second)*time.Second+settle))); second++ {
+	for second := 0; second < g.setup.Seconds && sleep(ctx, time.Until(g.meter.start.Add(time.Duration(second)*time.Second+settle))); second++ {
 		var m report.Moment
 		g.meter.edit(func(r *report.Record) { m = r.Seconds[second].Moment(second) })
 		fmt.Fprintln(g.progress, m)
