@@ -413,3 +413,13 @@ func TestSchedulesWithDecisionsThatOnceFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestDecisionsThatDeleteAnAbsentKeyCancelItsFills(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		miss := w.insist(m, gateway.Op{Keys: [][]byte{seat}, Load: new(wire.LoadOptions)})
+		w.expectReply(m, w.seatDecision("GETDEL"), "")
+		w.insist(m, gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("old row"), Ticket: miss.Results[0].Ticket})
+		w.expectSeat("")
+	})
+}

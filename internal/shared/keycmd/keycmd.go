@@ -107,6 +107,7 @@ type Runner struct {
 	call    Call
 	state   State
 	changed bool
+	deleted bool
 	out     Reply
 	work    int
 	// broken is the limit that the call has passed, which undoes all of it.
@@ -120,7 +121,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	if !s.Found || s.Deadline != 0 && s.Deadline <= call.Now {
 		s = State{}
 	}
-	r.call, r.state, r.changed, r.out, r.work, r.broken = call, s, false, dst, 0, nil
+	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
 	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
 		r.transaction(call.Command[1:])
 	} else {
@@ -139,6 +140,9 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 
 // Work estimates how many nanoseconds the last Run took.
 func (r *Runner) Work() int { return r.work }
+
+// Deleted reports whether the last Run deleted its key, even one that had no value and so did not change.
+func (r *Runner) Deleted() bool { return r.deleted && r.broken == nil }
 
 // runOne runs a script, or a command of the table.
 func (r *Runner) runOne(command []byte) {
@@ -184,7 +188,7 @@ func (r *Runner) store(t Type, value []byte) {
 }
 
 func (r *Runner) remove() {
-	if r.state.Found {
+	if r.deleted = true; r.state.Found {
 		r.state, r.changed = State{}, true
 	}
 }

@@ -51,6 +51,7 @@ var mutants = []mutant{
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
 	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
 	{"noTombstone", batch, "(changed || cell.unsure)", "changed"},
+	{"deleteNothing", batch, "!changed && d.Commands.Deleted()", "false"},
 	{"noPurgeHold", replica, "stable = min(stable, last.Since)", ""},
 
 	{"ignoreMarks", batch, "cell.marked && !c.MarksResolved", "false"},
