@@ -107,6 +107,14 @@ func (w *watcher) keepBudget() {
 	c.pace.restraint.Store(w.budget.Note(c.counters.commands.Load(), resends, c.pace.crowding()))
 }
 
+// restraintAfter returns the least pause before a retry. A broken connection's calls need theirs at once.
+func (c *Client) restraintAfter(cause error) time.Duration {
+	if restraint := c.pace.restraint.Load(); restraint > 0 && (errors.Is(cause, ErrTryAgain) || errors.Is(cause, ErrBusy)) {
+		return jitter(restraint)
+	}
+	return 0
+}
+
 var endsAsNew = resp.AppendBulk(nil, token.New)
 
 // withToken puts a token in place of the word new at the end of a read.

@@ -66,7 +66,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	}
 	via, pause := b.nextVia(round+1, cause), time.Duration(0)
 	if via == nil || errors.Is(cause, ErrBadID) {
-		pause = b.pause(round, failed[0])
+		pause = max(b.pause(round, failed[0]), c.restraintAfter(cause))
 	}
 	if c.clock.now()+pause >= b.deadline || b.failFast && pause > 0 || !b.mayRetry(cause) {
 		return cause

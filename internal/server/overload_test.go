@@ -55,3 +55,16 @@ func TestASlowReaderOverloadsNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsInTheLobbyLeaveRoomForThoseThatCanPassThem(t *testing.T) {
+	for _, c := range []struct {
+		unordered     bool
+		waiting, room int
+	}{{false, maxWindow, 0}, {true, 3 * maxWindow, maxWindow}, {true, (lobbyWindows + 1) * maxWindow, 0}} {
+		p := &pipeline{window: maxWindow, windowCap: maxWindow, overtaken: overtaken{unordered: c.unordered, laterWeight: c.waiting}}
+		p.intake.inLobby.Store(int32(c.waiting))
+		if room := p.roomInWindow(); room != c.room {
+			t.Errorf("%+v: there is room for %d", c, room)
+		}
+	}
+}

@@ -115,3 +115,17 @@ func TestAPathToAnotherRegionSoonTriesItsOwnConnectionAndLeavesAtAStall(t *testi
 		t.Error("it waits for the pong")
 	}
 }
+
+func TestAPathReturnsToTheRelaysHoweverLateItsTrialIsAcknowledged(t *testing.T) {
+	l, paths, _ := awaiting(t)
+	p := paths[0]
+	l.avoid("there", ended)
+	first := p.sent + 1
+	for range 5 {
+		l.Send(p.id, []byte("frames"))
+		l.pass(retryAfter)
+	}
+	if l.acknowledged(p, first); p.way != relayed {
+		t.Errorf("the path goes by way %d", p.way)
+	}
+}
