@@ -29,9 +29,34 @@ const (
 	outrun
 )
 
-// startRace reports false if the path awaits nothing, or is in one already.
+// Even a race that is won does not show that the node's own connections could carry all its batches.
+// On a machine that is short of processors, their packets would stall its other links too, and no
+// path would come back. So the more that it sends, the longer a stall must last before a race.
+const (
+	// bearableBatches a second, from all of a machine's nodes, could each have a packet.
+	bearableBatches = 20_000
+	// Each one more adds batchPatience, up to retryAfter.
+	batchPatience = 20 * time.Microsecond
+)
+
+// load has about a second's batches, and the wait that they call for.
+type load struct {
+	batches  int
+	patience time.Duration
+}
+
+func (l *Links) weighLoad() {
+	excess := 0
+	if l.board != nil && l.board.round.Load() > 0 {
+		excess = max(l.load.batches*l.Nodes()-bearableBatches, 0)
+	}
+	l.load.patience = min(time.Duration(excess)*batchPatience, retryAfter)
+	l.load.batches -= l.load.batches / int(time.Second/sweepEvery)
+}
+
+// startRace reports false if the path is in one already, or has not waited long enough.
 func (l *Links) startRace(p *path) bool {
-	if p.race != noRace || p.keptBytes() == 0 {
+	if p.race != noRace || p.keptBytes() == 0 || l.near(p) && l.now-p.since < l.load.patience {
 		return false
 	}
 	h := header{kind: ping, session: p.theirs, number: p.acked}.encode()

@@ -129,3 +129,25 @@ func TestAPathReturnsToTheRelaysHoweverLateItsTrialIsAcknowledged(t *testing.T) 
 		t.Errorf("the path goes by way %d", p.way)
 	}
 }
+
+func TestOnlyAMachineThatCannotBearItsOwnPacketsSitsOutAShortStall(t *testing.T) {
+	const nodes = 10
+	for name, c := range map[string]struct {
+		batches     int
+		round, want time.Duration
+	}{
+		"a light load":        {bearableBatches / nodes, minRound, sweepEvery},
+		"processors to spare": {bearableBatches, 0, sweepEvery},
+		"neither":             {bearableBatches, minRound, retryAfter},
+	} {
+		l, paths, _ := awaiting(t)
+		l.board.nodes.Store(nodes)
+		l.board.round.Store(int64(c.round))
+		for l.load.batches = c.batches; paths[0].race+paths[1].race == noRace; l.avoid("there", stalled) {
+			l.sweep()
+		}
+		if l.now != c.want {
+			t.Errorf("with %s, the race began after %v", name, l.now)
+		}
+	}
+}
