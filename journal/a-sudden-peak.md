@@ -1,55 +1,68 @@
-# A sudden peak collapses a region
-
-This problem is open. None of the changes below is in the tree; commit 2e0499a6 has the window and the budget.
+# A sudden peak collapsed a region
 
 ## The problem
 
-A region that goes in one step from a light load to a heavy one can stop doing any work, and abort tens of thousands of bookings.
+A region that went in one step from a light load to a heavy one stopped doing any work, and aborted tens of thousands of bookings.
 
-The trials ran a region of 100 nodes as ten stand-in machines of three cores each, on one quiet AMD EPYC. Each machine had a network namespace, a relay, a generator and TLS. Its network charged processor time for packets, and had a round trip of 1.8 ms. The load went from 83,000 operations a second to the peak, and 6 s were measured after 3 s of it. A region's share of the target is 733,000. Writes had three copies, not 18, so the figures flatter the target.
+[The gate](gate-for-busy-machines.md) counts only calls that were answered, and needs four windows of them. In a step the queue passes the deadlines within the first window, so the gate never learnt. And the collapse needed no load to last: at 5,000 operations a second the machines were still full, and sent three times the packets that they do at 930,000.
 
-## Why the gate does not help
+## Method
 
-[The gate](gate-for-busy-machines.md) counts only calls that were answered, and needs four windows of them. In a step the queue passes the deadlines within the first window, so almost nothing is answered, and the gate never learns. In two runs of three at twice the target it turned away no session at all.
+A region of 100 nodes ran as ten stand-in machines of three cores each, on one virtual AMD EPYC. Each machine had a network namespace, a relay, a generator with ten clients, and TLS. Its network was one thread that charged processor time for packets and bytes, with a round trip of 1.8 ms. The load went from 83,000 operations a second to the peak, through new clients, and 6 s were measured after 3 s of it.
 
-## A window for first calls
+A region's share of the target is 733,000, and the tables offer twice that unless they say otherwise. Writes had three copies, not 18, so the figures flatter the target. Each cell has every run. No answer was wrong. Most builds also counted events in each half second, which is how the causes were found.
 
-The trial gave each Go client a window like TCP's. The first calls on their way may number a *floor*, plus those answered in about the last *span*. Other new sessions wait in order, and are turned away after a second. So sessions begin only as fast as they are served, and no proof is needed.
+## The rules
 
-Builds ran in turn. Each cell has every run. No answer was wrong.
+1. **A path leaves a relay that has stopped, and not one that is behind.**
+   - A node whose ring is unread asks the system whether any of the relay's threads is runnable. None is if it is paused, frozen or deadlocked. This replaced a timer that grew with the machine's span.
+   - A path whose acknowledgements are late pings the peer on its own connection. It leaves only if the relays still bring nothing after the pong. So a paused peer or a slow network moves no path. This replaced the timing of trips, the probes between regions, and the span in the relay's own timer.
+   - A contended machine that sends over 20,000 batches a second first sits out up to a second of such a stall. A relay that dies or hangs is left as soon as ever.
+   - A trial within a region lasts until it succeeds.
+2. **Resends have a budget** of a tenth of the calls, with a reserve of 128, in the gateway and in the Go client. It forbids nothing. Once it is spent, a hedge or a retry waits 16 times the queueing more, up to 500 ms. A node that has been found silent is exempt, so all its parts leave at once. So is a broken connection.
+3. **First calls wait in a lobby** while a node that is short of processors has more in hand than 64 calls and those that it served in the last 50 ms. Calls that wait for another region or a dead group do not count. After 500 ms a call is turned away, and 128 of those prove overload to the gate at once, in the node and in the Go client.
+4. **A Go client does not move a crowd between busy servers.** It judges load by whole calls too, and leaves an outlier only for a server with no queue.
 
-| offered | floor, span | done, in thousands a second | bookings aborted |
+## What each step gave
+
+Rows of one group ran in turn on one machine. Groups ran on different ones, so only large differences between them count. A star marks a run in which the host withheld the processors for over 5 s in all.
+
+| group | build | done, in thousands a second | bookings aborted |
 | --- | --- | --- | --- |
-| 733,000 | no window | 6; 732; 732 | 25,038; 0; 0 |
-| | 128, 125 ms | 733; 733; 733 | 0; 0; 0 |
-| | 32, 60 ms | 734; 757; 784 | 0; 0; 0, but two runs turned away 3,191 and 2,279 |
-| 1,466,000 | no window | 0.03; 0.2; 1.4 | 42,819; 42,766; 42,899 |
-| | 128, 125 ms | 325; 45; 16 | 1,756; 7,185; 9,625 |
-| | 64, 80 ms | 930; 910; 720 | 0; 0; 976 |
-| the same, on a second machine | 32, 60 ms | 388; 585; 825 | 67; 739; 0 |
-| | 128, 50 ms | 5; 10; 26 | 7,862; 8,752; 7,006 |
-| | 128, 125 ms, and paths that stay on the relay | 660; 34; 31 | 0; 4,166; 4,725 |
+| 1 | 6069996 | 0.03; 0.2; 1.4 | 42,819; 42,766; 42,899 |
+| 2 | the first two parts of rule 1, and the budget | 2.4; 0.1 | 41,514; 45,552 |
+| | those two parts, and a lobby of 30 ms that held calls for 2 s | 530; 20 | 2,775; 26,123 |
+| | with both | 156\*; 233 | 11,954; 3,629 |
+| | the same at 15 ms | 136\*; 861 | 5,879; 0 |
+| | the same at 50 ms | 582; 336 | 55; 1,870 |
+| 3 | a lobby of 60 ms that holds for 500 ms, and proves overload | 139\*; 800 | 984; 9 |
+| | no outlier is left for a server with a queue | 915; 1,029 | 0; 0 |
+| | the same at 30 ms | 1,017; 1,091 | 0; 0 |
+| 4 | 50 ms, and a reserve of 128 in place of 512 | 638\*; 867\*; 1,063; 912; 1,035; 458\* | 0; 0; 0; 0; 0; 18 |
+| 5 | the client judges load by whole calls | 689; 964; 982 | 2; 0; 0 |
+| | reads of one key avoid a slow replica | 885; 989; 1,112 | 0; 0; 0 |
 
-## What that shows
+FINAL
+## Wrong guesses
 
-- **The floor matters, and the span hardly does.** A hundred clients with a floor of 128 are enough to tip the region over. A floor for each client does not scale with the number of clients, so the window belongs in the machine.
-- **A collapse needs no load to last.** With nearly every session turned away and 5,000 operations a second done, the machines still used 2.8 of their three cores. They sent 11,600 packets a second, against 3,600 at 930,000 operations. Nodes hedged half of what they forwarded, clients put 2 to 4 commands in a write instead of 42, and streams were repaired 8,000 times instead of 30. Our guess that admission alone would do was wrong.
-- **Leaving the relay is not the only feedback.** Staying halved the packets, and two runs of three collapsed all the same.
+- **That the lobby, the budget and staying on the relay would do.** Within a second of the step, most commands went to servers on other machines, in small writes. A connection that carries calls always looks slower than an idle one, so clients ejected their own servers.
+- **That the Go client knew when it was crowded.** It timed a command until it left the connection's line. A forwarded one leaves at once, with `LATER`. So with calls that took 250 ms, it still rested servers for brief silences. Counting whole calls took the commands that went elsewhere from 300,000 in the worst half second to under 60,000.
+- **That a long lobby is kind.** At 2 s it filled the connections' windows. Servers then stopped reading, seemed silent, and had every waiting call copied. And a session whose first call has one key on its own node is always let in, until the gate shuts.
+- **That a shorter target is safer.** With a floor of 16 and 20 ms, on a host that withheld processors, trips stayed at 45 ms with only 55 calls in hand. Such a target only lowers the work done.
+- **That a tick without answers means an idle node.** As answers came later, the mean trip fell from 50 ms to 7, and deadlines with it.
 
-## A budget for hedges
+## Other options
 
-A node earned one hedge for every ten parts that it forwarded, and one every 10 ms, and could save a hundred. These runs were on a third machine, with 1,466,000 offered. The budget was not tried without the window.
+| option | verdict |
+| --- | --- |
+| A window for first calls in each Go client, with a bucket of hedges and longer timeouts for relays (commit 2e0499a6) | It did 640,000 to 888,000 in six runs, and aborted nothing. Alone, the window did 16,000 to 930,000, by its floor. But a floor for each client does not scale with their number, holds sessions up behind far calls, and covers one language. |
+| A bucket that forbids hedges | A paused node needs thousands at once, just when a peak has emptied it. On paper. |
+| Turning away at once, with no lobby | A burst that the node would serve in 100 ms loses its sessions. On paper. |
 
-| with the budget | done, in thousands a second | bookings aborted | packets a second |
-| --- | --- | --- | --- |
-| 128, 125 ms | 680; 871; 586 | 0; 0; 944 | 2,981; 3,045; 5,764 |
-| the same, staying on the relay | 640; 753; 871 | 0; 0; 0 | 3,992; 2,673; 2,671 |
-| 64, 80 ms, staying on the relay | 720; 888; 831 | 0; 0; 0 | 3,123; 2,435; 2,630 |
+## What is left
 
-**It takes all three**: the window, the budget and staying on the relay. Six runs of six then aborted nothing, with a booking p99 of 1.8 to 3.2 s. Two of them still did less than 733,000 a second.
-
-## Why none is shipped
-
-Staying was only longer timeouts, so a relay that hangs would cost a second. A path should leave a relay that has stopped, and never one that is merely behind. The budget has not met the fault suite, where a paused node needs many hedges at once.
-
-The window's floor would hold up sessions for no good reason: behind far calls, large values or one wide `GetEach`, and while a region fails over. A read-through call must still fall back to its database when the cache is silent, and not be turned away. These come from reading, and each needs a test.
+- None of this has been measured with 18 copies of a write.
+- A session that begins with a write without an ID does not wait in the lobby, since its version depends on when it came. Only the gate turns it away.
+- On a connection whose replies keep their order, later calls wait behind a first call in the lobby.
+- The Node.js and Python clients have no budget, and no gate of their own.
+- A replica still serves a request that its gateway has given up, since requests carry no deadline.
