@@ -28,6 +28,6 @@ Queuing replies was expected to change the digest. It did not, in 200 schedules:
 
 ## Open
 
-`wire.Write` used to be the zero verb, and a brief read leaves its request blank. So forwarded reads of one key have been timed as writes. Their trips never mark a replica as slow, and their first wait at a replica does not count towards the limit. Reads of several keys do both. `Op.timedAsWrite` now says so, and keeps that behaviour, since a change would move traffic under load. It needs a benchmark with one slow machine, and the fault suite.
+`wire.Write` used to be the zero verb, and a brief read leaves its request blank. So forwarded reads of one key have been timed as writes. Their trips now mark a replica as slow, which [helps at a peak](a-sudden-peak.md). But their first wait at a replica still does not count towards the limit, as that of a read of several keys does. `Op.timedAsWrite` says so.
 
 No process but a node runs a gateway yet. One without replicas would need the node's view, its ledger of restarts and its clock, and an identity that replicas can answer.

@@ -26,4 +26,4 @@ A shorter wait for the nodes' acknowledgements was dropped on paper: those may w
 
 ## Cost, and what is left
 
-A relay asks the system about each connection every 8 ms. A cut or a lost packet that stalls a connection for that long now moves its paths to the nodes' own, between regions for a second. This has not been run on a saturated fleet. Only Linux tells of delivery; elsewhere a silent connection still costs 400 ms. So does one that loses 30% of its packets, and so keeps delivering a little: that refused calls in 9 faults of 9. `TestAConnectionThatOnlyTricklesHasStalled` is expected to fail.
+A relay asks the system about each connection every 8 ms. A cut or a lost packet that stalls a connection for that long now moves its paths to the nodes' own, between regions for a second. On saturated machines that fed [a collapse](a-sudden-peak.md), so a path within a region now tries its own connection first. Only Linux tells of delivery; elsewhere a silent connection still costs 400 ms. So does one that loses 30% of its packets, and so keeps delivering a little: that refused calls in 9 faults of 9. `TestAConnectionThatOnlyTricklesHasStalled` is expected to fail.

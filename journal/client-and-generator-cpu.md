@@ -14,7 +14,7 @@ Two builds ran at once on the same cores, for 3 s, four to eight times. Two copi
 
 The generator took about 0.5 cores at 10,000 operations a second, and 0.8 at 50,000. So **an operation adds about 7 µs, and over 0.4 cores go on waking up** for timers, rounds and bursts of replies, with cold caches each time.
 
-At 50,000 a second the kernel has a quarter of the samples. In user space no function has over 3.2%, and the busiest lines are first touches of memory and the atomic operations that wait for them.
+At 50,000 a second the kernel has a quarter of the samples. In user space no function has over 3.2%, and the busiest lines are first touches of memory and the atomic operations that wait for them. A later profile, of a generator among sixty machines at 3.5 million a second, was as flat: copying had 3.3%, and no function of the client over 2.5%. So nothing more was changed.
 
 ## What each change gains
 

@@ -20,7 +20,7 @@ So the second was still missed at times. Now [the relay itself says](a-relay-tha
 
 ## Tests
 
-`TestARelayedPathToAnotherRegionKeepsItsOwnConnectionInUse` and `TestASlowTrialDoesNotLengthenTheWaitForAStalledRelay`.
+[A race between the two ways](a-sudden-peak.md#the-rules) has since replaced the headers and the timing of trips. `TestAPathToAnotherRegionSoonTriesItsOwnConnectionAndLeavesAtAStall` keeps both waits as short.
 
 ## Cost
 
