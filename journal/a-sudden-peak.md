@@ -41,8 +41,17 @@ Rows of one group ran in turn on one machine. Groups ran on different ones, so o
 | 4 | 50 ms, and a reserve of 128 in place of 512 | 638\*; 867\*; 1,063; 912; 1,035; 458\* | 0; 0; 0; 0; 0; 18 |
 | 5 | the client judges load by whole calls | 689; 964; 982 | 2; 0; 0 |
 | | reads of one key avoid a slow replica | 885; 989; 1,112 | 0; 0; 0 |
+| 6 | that build again, which is commit 52caa693 | 829\*; 925 | 0; 0 |
 
-FINAL
+At 733,000 offered, group 2's lobby of 30 ms did all of it in two runs, and turned nobody away. In the five runs of group 5 that aborted nothing, a call took under 80 ms again within 5 s of the step, while the load stayed on. Bookings that were let in took about 1 s, with a p99 of 1.6 to 2.6 s.
+
+With 37% of one machine's cores taken away, and 420,000 offered, the bookings' p99 was 2.1, 0.87 and 0.95 s. When reads of one key avoided slow replicas it was 0.94, 15.9 and 1.7 s, and the second of those runs aborted 507. So that change is not shown to help beside a slow machine. It is kept for group 5.
+
+## One machine can still go under
+
+With two cores for each machine, a region does about 750,000 a second. Three steps to 1,200,000 aborted nothing, and three to 1,466,000 aborted 1, 2,019 and 2,748 bookings. In both bad runs, 800 to 1,000 paths had left the relays and stayed away, which is as many as one machine has. Their own connections had won the race, and then could not carry the load. Those runs had every rule but the wait that grows with a machine's batches, which is the answer to them. That wait has not been measured.
+
+On sixty real machines, in single runs, commit 48c3a4a9 did 3.48 of 3.5 million a second with a p99 of 1.6 s, where 6069996 did 3.28 million with 2.6 s. At 4.4 million it did 4.09, and aborted 1,446 bookings, all in one region. In another set, one very sick machine gave its whole region reads of 5 s, and aborted bookings. That commit lacks the last two parts of rule 1, and the pause before a client's retry.
 ## Wrong guesses
 
 - **That the lobby, the budget and staying on the relay would do.** Within a second of the step, most commands went to servers on other machines, in small writes. A connection that carries calls always looks slower than an idle one, so clients ejected their own servers.
@@ -61,7 +70,7 @@ FINAL
 
 ## What is left
 
-- None of this has been measured with 18 copies of a write.
+- No step in load has been measured with 18 copies of a write.
 - A session that begins with a write without an ID does not wait in the lobby, since its version depends on when it came. Only the gate turns it away.
 - On a connection whose replies keep their order, later calls wait behind a first call in the lobby.
 - The Node.js and Python clients have no budget, and no gate of their own.
