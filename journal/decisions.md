@@ -48,6 +48,7 @@ A loss of power to two machines halts a shard too, although it loses no answered
 | 12,000 schedules, with 10,457 moves of a home and 6,393 blackouts | 504,591 | One slow copy, as above. One ordinary `EXPIRE` was held for 4.5 s in a disaster with memory short (seed 12977), which was not traced. |
 | 3,018 disasters | not noted | The lost commit record, and one slow copy. One restore was found out 1.25 s after the healing, and the run allows 1 s (seed 108429). |
 | 7,048 disasters, after those fixes | 211,904 | None. |
+| 6,000 more schedules, and 1,200 with scopes | 306,705 | None. |
 
 `cmd/mutants` lays each of 37 flaws over the source with `go test -overlay`, so the product has no switches for them. Of the first 37, stories and 500 random schedules caught 24. Most of the others need three replicas to outbid each other within a millisecond, or a gateway to stop between two steps. So `decider` got tests on bare replicas, and the simulator more stories. Each is now caught. One was added later, and one dropped: a replica that keeps its turn when it stops still has its claim, and a new process has no turn to keep.
 
@@ -57,20 +58,21 @@ Three nodes and `cmd/decisions` shared four cores of a busy machine. The generat
 
 | measure | decisions | `WP.SET` of one key | target |
 | --- | --- | --- | --- |
-| One caller's p50 in ms, three runs in turn | 0.55, 0.53, 0.39 | 0.29, 0.27, 0.26 | at most 2.2 times |
+| One caller's p50 in ms, seven runs in turn | 0.39 to 0.55, or 1.5 to 1.9 times | 0.26 to 0.33 | at most 2.2 times |
 | The same at idle priority beside CI, six runs | 1.08 to 1.72; the ratios were 1.7, 1.9, 2.0, 2.2, 2.6 and 4.2 | 0.35 to 0.77 | |
 | Thousands of calls a second, from 1,536 sessions | 74, 78, 147 and 171; 149 over 75 s | 165 and 139, beside the first two | 200 |
-| The same with `GOGC=800` for all four processes, and up to 3,072 sessions | 208 to 227, in four runs | | |
+| The same with `GOGC=800` for all four processes, and up to 3,072 sessions | 208 to 227 in four runs, and 109 to 165 in three of a later build (976d66af) | | |
 | That at idle priority beside CI | 87 to 93 | 104 to 122 | |
 | Longest stop in ms, of six pauses | 10 to 26 | | under 50 |
 | Longest stop in ms, of six kills | 9 to 22 | | under 50 |
 
-So the target for one counter was met only in the best runs. At 171,000 a second, the deciding node used 0.85 of a core, of which the decider's steps were under a third, and the other two nodes half a core each.
+So the target for one counter was met only in the best runs. The two builds were not timed in turn, and one build alone varied by over two times. At 171,000 a second, the deciding node used 0.85 of a core, of which the decider's steps were under a third, and the other two nodes half a core each.
 
 `BenchmarkBookingWrites` has no decisions. In four runs in turn it took 2.47 to 2.59 µs an entry before them (0532f883), and 2.37 to 2.63 after (db015acc).
 
 ## Open
 
+- The simulator decides only strings, and only keys outside scopes.
 - Receipts and their index take about 45 bytes for each call, for a minute, by estimate. At 200,000 calls a second that is over 500 MB at each of the home's replicas. It counts towards the memory limit, so one hot counter can make a small cluster's shards refuse writes.
 - A plain decision takes a third round trip, for its fresh read.
 - Proposals travel to other regions, which need only their heads. So each result crosses twice.
