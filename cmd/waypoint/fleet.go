@@ -48,7 +48,6 @@ type fleetStartCmd struct {
 	Keys   string   `env:"WAYPOINT_KEYS" type:"existingdir" placeholder:"DIR" help:"This host's copy of what 'waypoint keys' made. Needed beyond loopback."`
 	Logs   string   `type:"path" placeholder:"DIR" help:"Where the nodes' output goes (default D/logs)."`
 	Port   int      `default:"7001" help:"The first port. Each node takes three, and the load generator the one before."`
-	Doors  bool     `default:"true" negatable:"" help:"Make each relay its host's door, by which the generators enter."`
 	Shards int      `placeholder:"S" help:"Shards of the key space (default 12, or 4 for every three nodes of a region)."`
 	Serve  []string `arg:"" optional:"" name:"serve-flags" help:"After --, more flags of 'waypoint serve' for every node."`
 }
@@ -58,7 +57,7 @@ func (c *fleetStartCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--hosts: %w", err)
 	}
-	plan := fleet.Plan{Hosts: hosts, Index: c.Index, Port: c.Port, Shards: c.Shards, NoDoors: !c.Doors, Dir: c.Dir, Logs: c.Logs, Keys: c.Keys, ServeArgs: c.Serve}
+	plan := fleet.Plan{Hosts: hosts, Index: c.Index, Port: c.Port, Shards: c.Shards, Dir: c.Dir, Logs: c.Logs, Keys: c.Keys, ServeArgs: c.Serve}
 	if err := plan.Save(); err != nil {
 		return err
 	}

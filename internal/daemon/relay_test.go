@@ -21,7 +21,7 @@ func TestARelayTakesOnlyASocketThatWasLeft(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	const loopback = "127.0.0.1:0"
-	for cfg, want := range map[*RelayConfig]string{
+	for cfg, want := range map[RelayConfig]string{
 		{Socket: "left", Listen: loopback}:               "",
 		{Socket: "used", Listen: loopback}:               "another process",
 		{Socket: "file", Listen: loopback}:               "is no socket",
@@ -30,7 +30,7 @@ func TestARelayTakesOnlyASocketThatWasLeft(t *testing.T) {
 		{Socket: "new", Listen: "0.0.0.0:0"}:             "beyond loopback",
 		{Socket: "new", Listen: loopback, Keys: "empty"}: "--keys",
 	} {
-		if err := RunRelay(ended, *cfg, slog.New(slog.DiscardHandler)); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if err := RunRelay(ended, cfg, slog.New(slog.DiscardHandler)); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", cfg, err, want)
 		}
 	}

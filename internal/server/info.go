@@ -76,8 +76,7 @@ func (c *conn) info(args [][]byte) error {
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
 		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)
-	section("Relay", "relay_attached", bit(relayed.Attached), "relayed_links", relayed.Links, "relay_fallbacks", relayed.Fallbacks,
-		"door_nodes", relayed.Door.Nodes, "door_answered", relayed.Door.Answered, "door_passed_on", relayed.Door.Passed)
+	section("Relay", "relay_attached", bit(relayed.Attached), "relayed_links", relayed.Links, "relay_fallbacks", relayed.Fallbacks)
 	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
 	section("Commandstats", commandStats(&traffic)...)
 	section("Latencystats", latencyStats(&traffic)...)

@@ -152,9 +152,6 @@ func (s *Server) each(f func(*conn)) {
 	}
 }
 
-// HangUp closes every connection at once, and goes on taking new ones.
-func (s *Server) HangUp() { s.each(func(c *conn) { c.sock.Abort() }) }
-
 // Close stops taking commands, gives those in hand up to grace to finish and
 // be sent, and closes every connection.
 func (s *Server) Close(grace time.Duration) {
@@ -179,5 +176,5 @@ func (s *Server) Close(grace time.Duration) {
 	case <-time.After(grace):
 	}
 	close(s.abandon)
-	s.HangUp()
+	s.each(func(c *conn) { c.sock.Abort() })
 }

@@ -5,9 +5,8 @@
 #   test/witness/relays.sh DIR [FLAGS OF waypoint serve]
 #
 # DIR must be new, and keeps the records, the faults and the logs. Each of two regions has
-# three machines. These variables change the run, as do those of recording.sh:
+# three machines. This variable changes the run, as do those of recording.sh:
 : "${NODES:=2}" # on each machine
-: "${DOORS:=}"  # if set, clients enter by the machines' doors
 # Whatever the run sets up or starts ends with these namespaces.
 [[ $$ == 1 ]] || exec unshare --net --pid --mount-proc --kill-child "$0" "$@"
 # shellcheck source=test/witness/recording.sh
@@ -54,16 +53,16 @@ everywhere() {
 # relayed prints each node's count of links that go through its relay.
 relayed() {
 	local addr
-	for addr in $(jq -r '.nodes[].addr' m0/cluster.json); do
+	for addr in $(jq -r '.nodes[].addr' "$cluster"); do
 		printf 'AUTH %s\r\nINFO relay\r\nQUIT\r\n' "$(head -1 keys/client-password)" |
 			openssl s_client -quiet -CAfile keys/ca.pem -connect "$addr" 2>/dev/null || true # QUIT closes abruptly
 	done | tr -d '\r' | sed -n 's/^relayed_links://p' | xargs
 }
 
 # Each fault takes machine $m, its node $node and $seconds. It sets $excuse if it lets
-# some nodes refuse calls. A relay that dies excuses only its own door, as its nodes know at once.
-kill_relay() { relay "$m" KILL; sleep "$seconds"; boot "$m"; excuse=${DOORS:+kill $(host "$m")}; }
-kill_all_relays() { everywhere relay KILL; sleep "$seconds"; everywhere boot; excuse=${DOORS:+kill us-east us-west}; }
+# some nodes refuse calls. A relay that dies excuses nothing, as its nodes know at once.
+kill_relay() { relay "$m" KILL; sleep "$seconds"; boot "$m"; }
+kill_all_relays() { everywhere relay KILL; sleep "$seconds"; everywhere boot; }
 pause_relay() { relay "$m" STOP; sleep "$seconds"; relay "$m" CONT; excuse="pause $(host "$m")"; }
 pause_and_kill_relay() { relay "$m" STOP; sleep 0.2; kill_relay; excuse="pause $(host "$m")"; }
 # The relay wakes with batches of connections that have ended.
@@ -81,10 +80,6 @@ read -ra faults <<<"${FAULTS:-kill_relay cut_region pause_relay wipe_machine pau
 	pause_node restart_node_behind_paused_relay kill_everything pause_machine kill_node}"
 everywhere boot
 everywhere fleet wait
-if [[ $DOORS ]]; then
-	jq '.nodes[] |= (.addr = .door)' "$cluster" >m0/doors.json
-	cluster=m0/doors.json
-fi
 # shellcheck disable=SC2119 # the recorders need no flags
 begin
 echo "# relayed links: $(relayed)"

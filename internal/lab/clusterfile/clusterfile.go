@@ -26,8 +26,6 @@ type Node struct {
 	Addr string `json:"addr"`
 	Peer string `json:"peer,omitempty"`
 	HTTP string `json:"http,omitempty"`
-	// Door, if its machine has one, is where clients reach that.
-	Door string `json:"door,omitempty"`
 	// PID is that of the node's latest process, or zero if it is on another machine.
 	PID int    `json:"pid"`
 	Dir string `json:"dir"`

@@ -36,8 +36,6 @@ type Plan struct {
 	Dir  string `json:"dir"`
 	Logs string `json:"logs"`
 	Keys string `json:"keys"`
-	// NoDoors has clients enter by nodes, and the relays only relay.
-	NoDoors bool `json:"no_doors,omitempty"`
 	// ServeArgs are more flags of "waypoint serve".
 	ServeArgs []string `json:"serve_args"`
 }

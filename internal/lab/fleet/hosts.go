@@ -66,7 +66,7 @@ func (p *Plan) check() error {
 	serving := map[string]int{}
 	for _, h := range p.Hosts {
 		serving[h.Region] += min(h.Nodes, 1)
-		if p.Port < 2 || h.Nodes > (1<<16-2-p.Port)/portsPerNode {
+		if p.Port < 2 || h.Nodes > (1<<16-1-p.Port)/portsPerNode {
 			return fmt.Errorf("the %d nodes of %s do not fit in the ports from %d", h.Nodes, h.Name, p.Port)
 		}
 	}
@@ -93,7 +93,7 @@ func (p *Plan) cluster() *clusterfile.File {
 			name, port := fmt.Sprintf("%s-%d", h.Region, counts[h.Region]), p.Port+i*portsPerNode
 			f.Nodes = append(f.Nodes, clusterfile.Node{
 				Name: name, Region: h.Region, Zone: h.Name, Dir: p.path(name),
-				Addr: h.addr(port), Peer: h.addr(port + 1), HTTP: h.addr(port + 2), Door: p.doorOf(h),
+				Addr: h.addr(port), Peer: h.addr(port + 1), HTTP: h.addr(port + 2),
 			})
 		}
 	}

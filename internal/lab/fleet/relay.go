@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/launch"
@@ -19,16 +20,6 @@ func (p *Plan) relaySocket() string {
 	return p.path("relay.sock")
 }
 
-func (p *Plan) relayPort(h Host) int { return p.Port + h.Nodes*portsPerNode }
-
-// doorOf returns where a host's relay takes clients, or nothing.
-func (p *Plan) doorOf(h Host) string {
-	if h.Nodes < 2 || p.NoDoors {
-		return ""
-	}
-	return h.addr(p.relayPort(h) + 1)
-}
-
 // Relay does to the host's relay what goes with an action on some of its nodes. The relay
 // starts with any of them, and is stopped, killed, paused or resumed only with all.
 func Relay(ctx context.Context, nodes []*Node, action, binary string) error {
@@ -39,13 +30,12 @@ func Relay(ctx context.Context, nodes []*Node, action, binary string) error {
 	relay, host := process{"relay", p}, p.Hosts[p.Index]
 	switch all := len(nodes) == host.Nodes; {
 	case action == "start", action == "restart", action == "wipe":
-		listening := host
+		listen := host.addr(p.Port + host.Nodes*portsPerNode)
 		if net.ParseIP(host.Name) == nil {
-			listening.Name = "0.0.0.0"
+			listen = "0.0.0.0:" + strconv.Itoa(p.Port+host.Nodes*portsPerNode)
 		}
 		return relay.start(func() (*exec.Cmd, *os.File, error) {
-			return launch.Logged(binary, relay.logPath(), "relay", "--socket", p.relaySocket(), "--listen", listening.addr(p.relayPort(host)),
-				"--door="+p.doorOf(listening), "--advertise", host.Name, "--keys="+p.Keys)
+			return launch.Logged(binary, relay.logPath(), "relay", "--socket", p.relaySocket(), "--listen", listen, "--advertise", host.Name, "--keys="+p.Keys)
 		})
 	case action == "wait":
 		// Nodes serve without it, so its absence would show only in the figures.

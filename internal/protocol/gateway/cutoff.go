@@ -9,10 +9,10 @@ func (g *Gateway) CutOff() bool { return g.CutOffFor(cutOffAfter) }
 // CutOffFor reports whether that has lasted so long.
 func (g *Gateway) CutOffFor(span stamp.Time) bool {
 	region := g.env.Map.Regions[g.home]
-	if region == nil || g.inTouch || g.env.Mono-g.pauses.endedAt < span {
+	if region == nil || g.env.Mono-g.pauses.endedAt < span {
 		return false
 	}
-	self, _ := g.env.Map.Node(g.env.Self.Member())
+	self, _ := g.env.Map.Node(g.env.Self)
 	for i := range region.Nodes {
 		other := &region.Nodes[i]
 		if p := g.peers[other.ID]; p != nil && other.Zone != self.Zone && g.env.Mono-p.heardAt < span {

@@ -8,44 +8,44 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// How first calls wait in an overload.Lobby.
+// How first calls wait in an overload.Lobby. All of it needs the Host's lock.
 
 // ErrTurnedAway refuses a session's first call.
 var ErrTurnedAway = fmt.Errorf("%w %s; nothing was done", gateway.ErrBusy, overload.Reason)
 
 // idleCalls returns how many of those in hand wait for something other than processors.
-func (d *Desk) idleCalls() int {
-	if d.Runner.Queueing() == 0 {
-		return d.lobby.InHand()
+func (h *Host) idleCalls() int {
+	if h.node.Queueing() == 0 {
+		return h.lobby.InHand()
 	}
-	return d.Runner.Held()
+	return h.node.Held()
 }
 
 // enter begins a call, unless it must wait.
-func (d *Desk) enter(c *Call) {
-	if c.First && d.lobby.Hold(c, d.idleCalls) {
+func (h *Host) enter(c *Call) {
+	if c.First && h.lobby.Hold(c, h.idleCalls) {
 		c.countInLobby(1)
 	} else {
-		d.begin(c)
+		h.begin(c)
 	}
 }
 
-func (d *Desk) begin(c *Call) {
-	d.inFlight++
-	d.lobby.Began(c.First)
-	d.Runner.Submit(&c.Op)
+func (h *Host) begin(c *Call) {
+	h.inFlight++
+	h.lobby.Began(c.First)
+	h.node.Submit(&c.Op)
 }
 
-func (d *Desk) callFromLobby() {
-	for d.lobby.Due(d.idleCalls) {
-		c, waited, inVain := d.lobby.Next()
+func (h *Host) callFromLobby() {
+	for h.lobby.Due(h.idleCalls) {
+		c, waited, inVain := h.lobby.Next()
 		c.countInLobby(-1)
 		c.LobbyWait, c.Waited = waited, c.Waited+stamp.Span(waited)
 		if inVain {
-			c.Err, d.finished = ErrTurnedAway, append(d.finished, c)
+			c.Err, h.finished = ErrTurnedAway, append(h.finished, c)
 			continue
 		}
-		d.begin(c)
+		h.begin(c)
 	}
 }
 
