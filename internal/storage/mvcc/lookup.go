@@ -45,7 +45,7 @@ func (c *chain) find(key []byte, settled *Record, view *View) (Record, *Entry) {
 	if e != nil {
 		shown = &e.Record
 	}
-	if shown.Flags != Dead {
+	if shown.Flags != Dead && (c.many != nil || !bare(c.top.History) || settled.Flags != 0 || !bare(settled.History)) {
 		var top Record
 		top, e = c.applyAims(key, shown, e, settled, view)
 		shown = &top
@@ -73,6 +73,9 @@ func (c *chain) best(key []byte, view *View, floor *Record) (best *Entry) {
 	for _, list := range c.many.lists {
 		links := list.links
 		for i := upTo(links, view.At[list.lane.origin]) - 1; i >= 0 && !links[i].peak.Less(floor.Version); i-- {
+			if links[i].peak == floor.Version && floor.Flags&Dead == 0 && !list.ends && list.lane.kind != retimingLane {
+				break // the rest are copies at best
+			}
 			if e := links[i].entry; Beats(&e.Record, floor) && view.shows(e) && bytes.Equal(e.Key, key) {
 				best, floor = e, &e.Record
 			}
