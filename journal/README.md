@@ -83,8 +83,10 @@ Each entry records one decision, with the problem, the options with their number
 | [journal-on-disk](journal-on-disk.md) | appending, and proving a journal whole | current, but appends go to [a mapped tail](a-tail-for-the-journal.md) |
 | [a-tail-for-the-journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
+| [a-slow-third-replica](a-slow-third-replica.md) | when a write takes the disk at once | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
 | [a-store-in-shared-memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | current |
+| [cheaper-settling](cheaper-settling.md) | what each copy of a write costs | current |
 | [a-restart-that-keeps-memory](a-restart-that-keeps-memory.md) | planned restarts and upgrades with no replay | current |
 | [one-record-and-one-merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
 | [a-ttl-change-beside-a-fill](a-ttl-change-beside-a-fill.md) | an `EXPIRE` that a fill undid, and one that cancelled a fill | current |
