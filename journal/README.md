@@ -86,6 +86,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-slow-third-replica](a-slow-third-replica.md) | when a write takes the disk at once | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
 | [a-store-in-shared-memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | current |
+| [the-door](the-door.md) | the relay as a machine's entry server: built, measured and taken out | open |
 | [cheaper-settling](cheaper-settling.md) | what each copy of a write costs | current |
 | [a-restart-that-keeps-memory](a-restart-that-keeps-memory.md) | planned restarts and upgrades with no replay | current |
 | [one-record-and-one-merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
