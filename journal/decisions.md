@@ -75,5 +75,6 @@ So the target for one counter was met only in the best runs. The two builds were
 - The simulator decides only strings, and only keys outside scopes.
 - Receipts and their index take about 45 bytes for each call, for a minute, by estimate. At 200,000 calls a second that is over 500 MB at each of the home's replicas. It counts towards the memory limit, so one hot counter can make a small cluster's shards refuse writes.
 - A plain decision takes a third round trip, for its fresh read.
+- A decision from another region took 96 ms over a round trip of 65 ms, in one run with a replica dead. Its answer waits until the floor of the caller's region shows it.
 - Proposals travel to other regions, which need only their heads. So each result crosses twice.
 - No gateway knows of a restore that nobody has noticed, so a whole cluster that is put back to a backup does not halt.
