@@ -15,6 +15,7 @@ Each entry records one decision, with the problem, the options with their number
 | [forged-tokens](forged-tokens.md) | why an altered token harms no other session | current, but [plain reads poll anew](plain-reads-that-missed.md) |
 | [heartbeat-and-margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
 | [one-crossing](one-crossing.md) | three streams between regions, or one | current |
+| [decisions](decisions.md) | conditional writes and counters, by Paxos out of ordinary writes | open |
 | [homes](homes.md) | which region decides a key, and how that changes | current |
 | [scopes](scopes.md) | keeping some keys in some regions alone | open |
 | [hot-key-copies](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
