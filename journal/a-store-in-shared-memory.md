@@ -1,6 +1,6 @@
 # A store in shared memory
 
-The store can be read from another process. On Linux every node keeps its arenas there, so that they [outlast a planned restart](a-restart-that-keeps-memory.md). [The door](the-door.md) did, and was taken out.
+The store can be read from another process. On Linux every node keeps its arenas there, so that they [outlast a planned restart](a-restart-that-keeps-memory.md). [The door](the-door.md) answered reads from them, but was slower under load, and was taken out.
 
 ## The problem
 

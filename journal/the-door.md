@@ -29,7 +29,7 @@ Sixty four-core machines, with 600 nodes. Each figure is one run, and no run had
 | two threads † | 237 / 1,565 | 1,081 / 3,211 | 1.87 | 1.01, 0.69, 0.84 |
 | three threads, steps twice as long, nodes at nice 2 † | 252 / 623 | 991 / 1,999 | 1.82 | 0.98, 0.75, 0.88 |
 
-Of 3.5 million offered, the door did 2.06, against 3.48 without it.
+Of 3.5 million offered, the door did 2.06, against 3.48 without it. At 2.5 million, nice -10 aborted 1,904 bookings, and two threads 210.
 
 One 32-core machine stood in for ten machines of ten nodes. The first two rows took three turns, the first on a busy host. The rest ran once or twice, with no control beside them.
 
@@ -65,7 +65,9 @@ Its profile there is flat:
 
 ## How far it was checked
 
-`DOORS=1 test/witness/relays.sh` recorded clients through the doors of two regions, with scopes. Doors were killed and paused, a node was paused, a machine wiped, and a machine and a region cut off. None of 397,682 values was wrong, and no write was lost. But 39 reads took over 100 ms, and up to 152, on a machine that was running other tests.
+`DOORS=1 test/witness/relays.sh` recorded clients through the doors of two regions, with scopes. In two runs, doors and nodes were killed and paused, machines paused, wiped and cut off, a region cut off, and everything killed at once. None of 722,888 values was wrong, no write was lost, and no call aborted.
+
+But both runs broke the promise of 100 ms, with 39 and 346 reads of up to 249 ms, and the second had 10 refusals that no fault excused. Six machines shared five cores beside other tests, and there was no control without doors, so the cause is unknown.
 
 The door has no tests of its own, and the simulator does not model sponsors. Compressed values, eviction, decisions and restores were never run through it.
 
