@@ -23,7 +23,14 @@ Each coordinator keeps two running means in `replica/laggard.go`: how long after
 
 In `TestWritesDoNotWaitForAThirdReplicaThatIsAlwaysSlow`, the third replica's answers take 40 ms longer. The story sees time in steps of 10 ms. A write takes one step, as it does with no lag, and took two without the rule. A variant that acknowledges at once, in place of syncing at once, fails [the simulator's count of copies](checking-the-third-copy.md).
 
+Six real nodes then took 30,000 operations a second for 4 s, in three turns, with no wrong answer. Other work filled their three cores, so this shows no harm, and proves no gain. Cells are a write's median in ms.
+
+| | without the rule | with it |
+| --- | --- | --- |
+| no fault | 41; 39; 45 | 33; 19; 36 |
+| one node stutters | 56; 48; 53 | 49; 49; 50 |
+
 ## What is left
 
-- The gain and the cost of the extra syncs have not been measured on real machines.
+- The gain and the cost of the extra syncs have not been isolated on many machines.
 - A read of a write that is not yet secure at its replica still waits a heartbeat and 4 ms before that asks for a sync.
