@@ -46,3 +46,16 @@ The rebuild shows the second change alone, and the bytes copied show the third. 
 ## Measured by one command
 
 `bench/repair.sh` runs each job under the checked workload; see [the figures](../docs/performance.md#restarts-and-repairs).
+
+Three nodes and the load had four cores, at the lowest priority on a busy machine. The healthy booking p99 was 76 ms in the first run of 1 GB, and 180 ms in the second, which had a later build. The second rebuild stood still for 13 s in all, and we did not find whether the machine or the build caused that. The second `--together` had no calls in its timeline, so only its length counts. The first run ended by finding every key's last write. The others were stopped before that check, the one of 12 GB because memory ran short.
+
+| aim | result | what limits it |
+| --- | --- | --- |
+| a planned restart in 2 s | Met at 12 GB. Of its 1.5 s, 1.0 passed before the handover, and opening the memory took 8 ms. | Dropping page tables grows with the size, so the command will pass 2 s on larger nodes. The node serves during that. |
+| all at once, within the clients' 5 s | Met, with nothing copied. | |
+| ten minutes' absence mended in 30 s | Missed: 30 s of absence took 57 s. | The node replays first. The copy then resends the minute before the absence too, and this load rewrites all of 1 GB in 62 s. Ten minutes of it are 11 GB, so the aim needs 370 MB/s. |
+| a rebuild in half of Valkey's time, with a p99 within 1.5 times | Missed: 76 and 19 MB/s, where an earlier trial gave Valkey about 250. The p99 was 1.1 and 6.4 times the healthy one. | Loopback carries 3 GB/s, so processors do. Each record is encoded, decoded, joined and journalled, and a source sends 128 MiB/s at most. Sending an arena's pages would avoid most of that, and needs an arena for each shard. |
+| a million expired keys a second | Missed: 114,000. | Under load a tick frees about 700. Each becomes a tombstone by a join under the node's lock, so the aim allows 1 µs for that with no time left for calls. |
+| 1.3 bytes on disk for each written | Unchanged at about 2. | A checkpoint rewrites the whole state, so 1.3 needs a journal of 4.3 times the data, and 5.3 during the checkpoint. The manual allows 3.75 for a full node. Only cleaning old segments one by one would fit. |
+
+Healing has a job in the command, which was not run. It and the crowd on a wiped machine are unchanged.
