@@ -42,14 +42,17 @@ Rows of one group ran in turn on one machine. Groups ran on different ones, so o
 | 5 | the client judges load by whole calls | 689; 964; 982 | 2; 0; 0 |
 | | reads of one key avoid a slow replica | 885; 989; 1,112 | 0; 0; 0 |
 | 6 | that build again, which is commit 52caa693 | 829\*; 925 | 0; 0 |
+| 7 | every rule, at commit 81e2d8e4, on a slower machine | 634\*; 845\*; 838\* | 0; 0; 0 |
 
-At 733,000 offered, group 2's lobby of 30 ms did all of it in two runs, and turned nobody away. In the five runs of group 5 that aborted nothing, a call took under 80 ms again within 5 s of the step, while the load stayed on. Bookings that were let in took about 1 s, with a p99 of 1.6 to 2.6 s.
+At 733,000 offered, group 7 did 732,000 to 733,000 in three runs, and turned nobody away. In the five runs of group 5 that aborted nothing, a call took under 80 ms again within 5 s of the step, while the load stayed on. Bookings that were let in took about 1 s, with a p99 of 1.6 to 2.6 s.
 
 With 37% of one machine's cores taken away, and 420,000 offered, the bookings' p99 was 2.1, 0.87 and 0.95 s. When reads of one key avoided slow replicas it was 0.94, 15.9 and 1.7 s, and the second of those runs aborted 507. So that change is not shown to help beside a slow machine. It is kept for group 5.
 
 ## One machine can still go under
 
-With two cores for each machine, a region does about 750,000 a second. Three steps to 1,200,000 aborted nothing, and three to 1,466,000 aborted 1, 2,019 and 2,748 bookings. In both bad runs, 800 to 1,000 paths had left the relays and stayed away, which is as many as one machine has. Their own connections had won the race, and then could not carry the load. Those runs had every rule but the wait that grows with a machine's batches, which is the answer to them. That wait has not been measured.
+With two cores for each machine, a region does about 750,000 a second. Three steps to 1,200,000 aborted nothing, and three to 1,466,000 aborted 1, 2,019 and 2,748 bookings. In both bad runs, 800 to 1,000 paths had left the relays and stayed away, which is as many as one machine has. Their own connections had won the race, and then could not carry the load. Those runs had every rule but the wait that grows with a machine's batches, which was added for them.
+
+**That wait did not mend it.** On group 7's machine, six such steps did 219,000 to 611,000 a second, and aborted 12, 2, 2,247, 64, 0 and 797. It was not run in turn with the build before, so it has shown neither gain nor loss. In the bad runs that were counted, hundreds of paths left within the first second. The likely cause is that the count of batches is a second old, and stays low while little work gets done. A limit on how many paths may be away at once has not been tried.
 
 On sixty real machines, in single runs, commit 48c3a4a9 did 3.48 of 3.5 million a second with a p99 of 1.6 s, where 6069996 did 3.28 million with 2.6 s. At 4.4 million it did 4.09, and aborted 1,446 bookings, all in one region. In another set, one very sick machine gave its whole region reads of 5 s, and aborted bookings. That commit lacks the last two parts of rule 1, and the pause before a client's retry.
 ## Wrong guesses
@@ -70,6 +73,7 @@ On sixty real machines, in single runs, commit 48c3a4a9 did 3.48 of 3.5 million 
 
 ## What is left
 
+- The return to normal after the load drops again is tested only in a model.
 - No step in load has been measured with 18 copies of a write.
 - A session that begins with a write without an ID does not wait in the lobby, since its version depends on when it came. Only the gate turns it away.
 - On a connection whose replies keep their order, later calls wait behind a first call in the lobby.
