@@ -16,6 +16,8 @@ Each entry records one decision, with the problem, the options with their number
 | [heartbeat-and-margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
 | [one-crossing](one-crossing.md) | three streams between regions, or one | current |
 | [decisions](decisions.md) | conditional writes and counters, by Paxos out of ordinary writes | open |
+| [commands-on-one-key](commands-on-one-key.md) | Redis's commands as pure functions, and the stored form of collections | current |
+| [scripts](scripts.md) | Lua under a limit of work, and the flaws of its compiler | current |
 | [homes](homes.md) | which region decides a key, and how that changes | current |
 | [scopes](scopes.md) | keeping some keys in some regions alone | open |
 | [hot-key-copies](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |

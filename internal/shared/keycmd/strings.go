@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -170,7 +169,7 @@ func (r *Runner) delIfEqual(args [][]byte) error {
 }
 
 func (r *Runner) appendText(args [][]byte) error {
-	r.store(String, slices.Concat(r.state.Value, args[0]))
+	r.store(String, bytes.Join([][]byte{r.state.Value, args[0]}, nil))
 	return r.strlen(nil)
 }
 
