@@ -197,7 +197,7 @@ Each entry records one decision, with the problem, the options with their number
 | [waiting-for-arrival](waiting-for-arrival.md) | sessions that crossed as a cut began, and could go on nowhere | current |
 | [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [gate-for-busy-machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
-| [a-sudden-peak](a-sudden-peak.md) | a collapse that the gate cannot see, and a window for first calls | open |
+| [a-sudden-peak](a-sudden-peak.md) | a collapse that the gate cannot see; the lobby, the budget for resends, and when to leave a relay | open |
 | [crowds-and-crafted-input](crowds-and-crafted-input.md) | clients that could harm a node | current |
 
 ## Bugs in writes and messages
