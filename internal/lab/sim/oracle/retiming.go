@@ -30,7 +30,9 @@ func (h *History) Retime(key int, deadline stamp.Time, p *Past) int {
 // mayTouch reports whether r may have changed w. One that reads its key again may have
 // changed an earlier value too, but none that beats its Target.
 func (h *History) mayTouch(r *Retiming, w *Write) bool {
-	if r.Key != w.Key || w.number >= r.Writes {
+	// A fill whose miss came before the change ended may be its target's twin.
+	twin := w.Fill != nil && w.Fill.Writes <= r.Writes && (r.Target == Miss || h.Writes[r.Target].Fill != nil)
+	if r.Key != w.Key || w.number >= r.Writes && !twin {
 		return false
 	}
 	if r.Target == Miss || r.MayDelete || w.Fill != nil || h.Writes[r.Target].Fill != nil {
