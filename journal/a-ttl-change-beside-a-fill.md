@@ -40,3 +40,5 @@ A replica may have freed the winning twin as expired before an extension arrives
 ## Tests
 
 `TestAFillFromAnotherRegionDoesNotUndoAChangeOfTTL` and `TestAnExpireOfAnAbsentKeyCancelsNoFillWhereValuesWereEvicted` fail without the rule, alone and in an atomic write. The tests of the merge's law now draw both kinds of target.
+
+The oracle at first took a twin's new deadline for a wrong one (seed 32001561 of `-scopes`). It now allows that if the fill's miss came before the change had ended. Seed 33015619 at 94eb96b2 still fails with "wrong deadline". Its fills look like twins too, but that was not proved.
