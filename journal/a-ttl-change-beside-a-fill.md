@@ -41,4 +41,4 @@ A replica may have freed the winning twin as expired before an extension arrives
 
 `TestAFillFromAnotherRegionDoesNotUndoAChangeOfTTL` and `TestAnExpireOfAnAbsentKeyCancelsNoFillWhereValuesWereEvicted` fail without the rule, alone and in an atomic write. The tests of the merge's law now draw both kinds of target.
 
-The oracle at first took a twin's new deadline for a wrong one (seed 32001561 of `-scopes`). It now allows that if the fill's miss came before the change had ended. Seed 33015619 at 94eb96b2 still fails with "wrong deadline". Its fills look like twins too, but that was not proved.
+The oracle at first took a twin's new deadline for a wrong one (seed 32001561 of `-scopes`). It now allows that if the fill's miss came before the change had ended. Seed 33015619 at 94eb96b2 still fails with "wrong deadline". Its fills are twins too. The second one's miss was made 12 ms after the `PERSIST` had ended, but at a cut of 786805, which is before the first fill's stamp of 794763. So the rule applies, and the oracle's test by real time is too narrow. It should compare those stamps.
