@@ -19,6 +19,7 @@ Each entry records one decision, with the problem, the options with their number
 | [commands-on-one-key](commands-on-one-key.md) | Redis's commands as pure functions, and the stored form of collections | current |
 | [scripts](scripts.md) | Lua under a limit of work, and the flaws of its compiler | current |
 | [homes](homes.md) | which region decides a key, and how that changes | current |
+| [the-main-job-on-sixty-machines](the-main-job-on-sixty-machines.md) | bookings on 600 nodes, against 6069996 | open |
 | [scopes](scopes.md) | keeping some keys in some regions alone | open |
 | [hot-key-copies](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
 | [clock-under-queues](clock-under-queues.md) | keeping cluster time while links queue | current |
