@@ -4,7 +4,7 @@
 
 **How it showed.** With gzip outside Waypoint's middleware, and uvicorn on a Unix socket behind nginx in HTTP/1.0, a broken-off file came as a 200 with no error. The caller's next read was stale, 5 times of 5.
 
-**Cause.** To spare the caller a wait, [the socket was not kept open](a-python-server-mended-a-stream.md#what-is-left) if the body had a `Content-Length`. But middleware further out may drop that header.
+**Cause.** To spare the caller a wait, [the socket was not kept open](a-python-server-mended-a-stream.md#where-no-reset-is-possible) if the body had a `Content-Length`. But middleware further out may drop that header.
 
 **Fix.** That exception is undone, for ASGI and WSGI.
 

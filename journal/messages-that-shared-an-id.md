@@ -13,7 +13,7 @@
 
 **Fix.** The sender stamps each message, in a second header: the cluster's time to the microsecond, and a count. The ID carries that stamp, and its time stands for the queue's if the two are within a second. So neither a coarse timestamp nor a sender's wrong clock orders the write.
 
-Steps have moved into the version's random part, so a message takes one microsecond. An ordinary write now lies two above its token, and leaves the one in between to messages. Those that one token dates are ordered by their counts. [`messageid.go`](../internal/protocol/node/messageid.go) has the layout.
+Steps have moved into the version's random part, so a message takes one microsecond. An ordinary write now lies two above its token, and leaves the one in between to messages. Those that one token dates are ordered by their counts. [`messageid.go`](../internal/protocol/gateway/messageid.go) has the layout.
 
 | option | verdict |
 | --- | --- |

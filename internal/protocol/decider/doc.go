@@ -37,4 +37,5 @@
 //	finding a receipt                index
 //	moves of a home, and losses      homes
 //	the reserved keys                keys
+//	timeouts and limits              tunables
 package decider

@@ -67,7 +67,7 @@ func (g *Gate) LeftLoss() *topology.LeftLoss {
 	left := &topology.LeftLoss{}
 	for r := range topology.RegionsIn(g.lossy) {
 		loss := g.Loss(r)
-		// Until every node has spoken, one may yet tell of a dependent; see hideForDependents.
+		// Until every node has spoken, one may yet tell of a dependent; see HideForDependents.
 		if narrow := narrowed(loss); narrow.At != 0 && g.view.AllHaveSpoken(loss.At) {
 			left.At, left.Narrow[r] = max(left.At, loss.Hides), narrow
 		} else {
