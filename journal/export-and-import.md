@@ -1,6 +1,6 @@
 # Export and import
 
-**Problem.** A team that tried to adopt Waypoint had no backup and no way in from Redis. An import runs beside clients, so it must not undo what they write.
+**Problem.** Waypoint had no backup and no way in from Redis. An import runs beside clients, so it must not undo what they write.
 
 ## Writing
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Python teams reached for django-redis. When `EVAL` is refused it falls back to `GET` and `SET`, and 800 concurrent decrements of 1,000 seats silently left 720. They needed a client with both blocking and asyncio forms, which does not differ from the other two in what it promises.
+With no Python client, the obvious choice for a Django site was django-redis. When `EVAL` is refused it falls back to `GET` and `SET`, and 800 concurrent decrements of 1,000 seats silently left 720. Python needed a client with both blocking and asyncio forms, which does not differ from the other two in what it promises.
 
 ## One core for two forms
 
