@@ -46,7 +46,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [expiries-in-a-transaction](expiries-in-a-transaction.md) | an `EXEC` that half applied | fixed |
 | [transactions-that-were-refused](transactions-that-were-refused.md) | expiries that do not fit in one atomic write | fixed |
 | [a-delete-that-was-refused-in-part](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
-| [a-late-value-that-erased-a-fill](a-late-value-that-erased-a-fill.md) | an atomic write that was finished late | open |
+| [a-late-value-that-erased-a-fill](a-late-value-that-erased-a-fill.md) | an atomic write that was finished late | fixed, up to a limit |
 | [a-copy-of-a-replaced-write](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | fixed, up to a limit |
 | [a-dispute-that-an-extension-skipped](a-dispute-that-an-extension-skipped.md) | an old row from a commit record | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [an-atomic-write-that-inherited-a-dispute](an-atomic-write-that-inherited-a-dispute.md) | a load that replaced an atomic write | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
@@ -85,7 +85,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [disputes-and-the-purge-line](disputes-and-the-purge-line.md) | replicas that disagreed on a dispute after a long cut | replaced by [values and hints](../docs/design.md#rows-of-a-database) |
 | [a-lost-fill-below-a-purged-tombstone](a-lost-fill-below-a-purged-tombstone.md) | replicas that disagreed after a long cut | fixed |
 | [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | replaced by [tickets-before-rows](tickets-before-rows.md) |
-| [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
+| [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | replaced by [tickets-before-rows](tickets-before-rows.md) |
 | [an-export-from-a-stranger](an-export-from-a-stranger.md) | keys missing after an address was reused | fixed |
 | [an-old-export](an-old-export.md) | an import that undid forgotten deletes | replaced by [tickets-before-rows](tickets-before-rows.md) |
@@ -193,7 +193,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-trailer-that-repeats-its-header](a-trailer-that-repeats-its-header.md) | a gateway's stream that was broken off | replaced by [streams-by-marks](streams-by-marks.md) |
 | [an-openers-token-in-later-responses](an-openers-token-in-later-responses.md) | a Node.js pool that spread one request's token | fixed |
 | [requests-that-inherit-a-context](requests-that-inherit-a-context.md) | a leak in the ASGI middleware | fixed |
-| [a-header-before-the-first-chunk](a-header-before-the-first-chunk.md) | Python's event streams, and Django's gzip | open |
+| [a-header-before-the-first-chunk](a-header-before-the-first-chunk.md) | Python's event streams, and Django's gzip | replaced by [streams-by-marks](streams-by-marks.md) |
 | [fakes-staler-than-the-cache](fakes-staler-than-the-cache.md) | old rows that only the fakes gave | fixed in part |
 | [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
 | [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | open |
@@ -290,7 +290,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-minority-and-the-scopes](a-minority-and-the-scopes.md) | cut-off voters that took back a scope | fixed |
 | [a-scopes-dead-region](a-scopes-dead-region.md) | holding the floor back, so that one death stalls nobody | open |
 | [tidings-of-a-scope](tidings-of-a-scope.md) | a scope emptied by a region that never wrote | open |
-| [viewed-too-far](viewed-too-far.md) | a plain read that cost a shard its values | open |
+| [viewed-too-far](viewed-too-far.md) | a plain read that cost a shard its values | replaced by [failing-over-from-a-scopes-region](failing-over-from-a-scopes-region.md) |
 | [finishing-behind-a-cut](finishing-behind-a-cut.md) | a finisher's entries that counted as lost writes | fixed |
 | [failing-over-from-a-scopes-region](failing-over-from-a-scopes-region.md) | writes that were hidden after a failover | open |
 | [failing-over-within-a-scope](failing-over-within-a-scope.md) | writes that were dropped after a failover to the scope's other region | fixed |
