@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
+	"github.com/waypoint-cache/waypoint/test/steal"
 )
 
 // A virtual machine's host may be too busy for any time limit to be met. So a test waits
@@ -24,8 +21,8 @@ const (
 	// waited. So processes share the budget, and those that wait together pay once.
 	calmLedgerVariable = "FAULTS_CALM_LEDGER"
 
-	// calmShare is the most that threads lose to late wakings on a calm machine.
-	calmShare = 0.03
+	// calmShare is the most that the host steals from a calm machine.
+	calmShare = 0.04
 	// calmInARow is how many calm probes, a second apart, show that a busy spell is over.
 	calmInARow = 3
 )
@@ -51,7 +48,7 @@ func awaitCalm(t testing.TB, probe func() float64) {
 			break
 		}
 	}
-	t.Logf("waited %v for calm; threads now lose %.0f%% of their time to late wakings", time.Since(began).Round(time.Second), 100*lost)
+	t.Logf("waited %v for calm; the host now steals %.0f%% of the CPU", time.Since(began).Round(time.Second), 100*lost)
 }
 
 // spendThisSecond returns how much is spent in all.
@@ -67,25 +64,12 @@ func spendThisSecond(t testing.TB) time.Duration {
 	return time.Duration(len(seconds)+1) * time.Second
 }
 
-// lostToLateWakings returns the share of their time that some napping threads lose. The steal
-// in /proc/stat would not do, since a host steals nothing from an idle machine.
-func lostToLateWakings() float64 {
-	const length, nap, slack = 250 * time.Millisecond, time.Millisecond, 500 * time.Microsecond
-	threads := min(4, runtime.GOMAXPROCS(0))
-	var lost atomic.Int64
-	var nappers sync.WaitGroup
-	began := time.Now()
-	for range threads {
-		nappers.Go(func() {
-			for time.Since(began) < length {
-				due := time.Now().Add(nap + slack)
-				sysio.Nap(nap)
-				lost.Add(int64(max(0, time.Since(due))))
-			}
-		})
-	}
-	nappers.Wait()
-	return float64(lost.Load()) / float64(threads) / float64(time.Since(began))
+// stolenShare watches the host for a moment. A host steals nothing from an idle
+// machine, so this needs scripts/awake.
+func stolenShare() float64 {
+	began := steal.Read()
+	time.Sleep(800 * time.Millisecond)
+	return steal.Read().ShareSince(began)
 }
 
 func TestWaitsForCalmShareOneBudget(t *testing.T) {

@@ -32,7 +32,7 @@ func isolateWith(t *testing.T, more uintptr) bool {
 	}
 	devtest.Program(t, "ip")
 	devtest.PlainBinary(t)
-	awaitCalm(t, lostToLateWakings) // here, where the wait does not count against the timeout below
+	awaitCalm(t, stolenShare) // here, where the wait does not count against the timeout below
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", fmt.Sprint("-long=", *long), "-congestion="+*congestion, "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), isolatedVariable+"=1", calmBudgetVariable+"=")
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()

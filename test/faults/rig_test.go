@@ -56,7 +56,7 @@ func newRig(t testing.TB) *rig {
 	r := &rig{t: t, binary: devtest.PlainBinary(t), web: &http.Client{}, files: 1024}
 	r.dir = filepath.Join(t.ArtifactDir(), fmt.Sprint("cluster-", clusters.Add(1)))
 	r.must(os.MkdirAll(filepath.Join(r.dir, "logs"), 0o755))
-	awaitCalm(t, lostToLateWakings)
+	awaitCalm(t, stolenShare)
 	r.canary = startCanary(t.Context())
 	t.Cleanup(func() {
 		r.pool.Close()

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/test/steal"
 )
 
 func TestFailedAndUnfinishedTestsAreNamedWithTheStolenTime(t *testing.T) {
@@ -12,9 +14,9 @@ func TestFailedAndUnfinishedTestsAreNamedWithTheStolenTime(t *testing.T) {
 {"Action":"run","Package":"p","Test":"Hung"} {"Action":"output","Package":"p","Test":"Hung","Output":"timeout\n"}
 {"Action":"output","Package":"p","Output":"FAIL\n"} {"Action":"fail","Package":"p"}`
 	var out, failures strings.Builder
-	var clock ticks
-	err := report(strings.NewReader(events), &out, &failures, func() ticks {
-		clock = ticks{clock.stolen + 3, clock.all + 10}
+	var clock steal.Ticks
+	err := report(strings.NewReader(events), &out, &failures, func() steal.Ticks {
+		clock = steal.Ticks{Stolen: clock.Stolen + 3, Wanted: clock.Wanted + 10}
 		return clock
 	})
 	const stole = " (the host stole 30% of the CPU)\n"
