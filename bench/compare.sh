@@ -10,6 +10,7 @@ every result in the output directory. Scenarios:
   unpipelined   the same with one request in flight on each connection
   stock         such clients at 30,000 a second, entering any of three nodes and of nine
   tail          at 70% of Valkey's peak: healthy, a node paused, a node killed
+  curve         nine nodes at 100,000 to 600,000 operations a second
   partial       Waypoint at 70% of its peak: healthy, a stutter, a slow machine, silent connections
   regions       six regions of three nodes, at 20,000 operations a second
   causality     Waypoint with and without tokens, at its peak and at 70% of Valkey's
@@ -104,6 +105,14 @@ scenario_tail() {
 	with_fault killed "$1" "$at"
 }
 
+scenario_curve() {
+	local at
+	fresh "$1" 1 9
+	for at in {1..6}00000; do
+		measure "curve-$at" "$1" run --quiet --rate "$at" --warmup 1s --duration 4s
+	done
+}
+
 # Each fault begins with the measuring, so its figure includes the time to notice it.
 scenario_partial() {
 	[[ $1 == waypoint ]] || return 0
@@ -175,7 +184,7 @@ scenario_pipelines() {
 }
 
 read_options "$@"
-[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail partial regions causality commands pipelines)
+[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail curve partial regions causality commands pipelines)
 ((${#scenarios[@]})) || die "name a scenario; see --help"
 for scenario in "${scenarios[@]}"; do
 	[[ $scenario == table ]] || declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"

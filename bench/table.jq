@@ -26,6 +26,7 @@ def p99: .latency.booking.p99_ms;
   sides("booking p99, healthy, ms"; "healthy"; p99),
   sides("booking p99, 5 s around a 2 s pause, ms"; "paused"; .around_faults | p99),
   sides("booking p99, 5 s around a kill, ms"; "killed"; .around_faults | p99),
+  (range(100000; 700000; 100000) as $rate | sides("booking p99 at \($rate) a second, ms"; "curve-\($rate)"; p99)),
   ({sound: "no partial fault", stutter: "a stuttering node", slow: "a slow machine", silence: "silent connections"}
     | to_entries[] | .value as $title | sides("booking p99 with \($title), ms"; .key; p99)),
   sides("booking p99, six regions, ms"; "regions"; p99),
