@@ -20,7 +20,7 @@ type faults struct {
 	cut, down map[string][]span
 }
 
-var actions = []string{"kill", "wipe", "restore", "power", "pause", "cut"}
+var actions = []string{"kill", "wipe", "restore", "restart", "power", "pause", "cut"}
 
 // parseFaults reads lines of "FROM TO ACTION VICTIM...".
 func (r *run) parseFaults(text string, recovery micros) (faults, error) {

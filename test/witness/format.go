@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -83,6 +84,25 @@ const (
 	resend   kind = "copy"  // a late copy of a write, which must change nothing
 )
 
+// The calls of shoppers, each on one key.
+const (
+	addition   kind = "add"       // a decision that gets its tally's new size
+	repetition kind = "again"     // a copy of the addition that it comes after
+	look       kind = "look"      // a decision that only gets the size
+	peek       kind = "peek"      // an ordinary read of the size
+	inventory  kind = "inventory" // an ordinary read of a cart's items
+	note       kind = "note"      // an ordinary write
+	hearsay    kind = "hearsay"   // a read of the note that has a size of the tally
+	lookUp     kind = "lookup"    // gets 1 if an item's note is there
+	hold       kind = "hold"      // gets the seat's holder, or 0 and the seat
+	lease      kind = "lease"     // a hold that ends by its TTL
+	release    kind = "release"   // gets 1 if it ends the hold that it comes after
+)
+
+func (k kind) shops() bool {
+	return slices.Contains([]kind{addition, repetition, look, peek, inventory, note, hearsay, lookUp, hold, lease, release}, k)
+}
+
 func (k kind) reads() bool  { return k == get || k == watch || k == readBack }
 func (k kind) writes() bool { return k == set || k == del || k == fill }
 
@@ -97,6 +117,9 @@ type Call struct {
 	After []ref    `json:"after,omitempty"`
 	Keys  []string `json:"keys,omitempty"`
 	Got   []ref    `json:"got,omitempty"`
+	// Number and Items are what a shopper's call got.
+	Number int64 `json:"number,omitempty"`
+	Items  []ref `json:"items,omitempty"`
 	// Last is the last part of the atomic write that this call is a part of.
 	Last ref `json:"last,omitempty"`
 	// Token is the length of the token in the reply.
@@ -198,5 +221,8 @@ func (c *Call) wellFormed(nodes int) bool {
 			return false
 		}
 	}
-	return len(c.Tries) > 0 && len(c.Got) <= len(c.Keys) && (!c.Kind.writes() || len(c.Keys) == 1)
+	if (c.Kind == repetition || c.Kind == release) && len(c.After) != 1 {
+		return false
+	}
+	return len(c.Tries) > 0 && len(c.Got) <= len(c.Keys) && (!c.Kind.writes() && !c.Kind.shops() || len(c.Keys) == 1)
 }

@@ -49,6 +49,7 @@ strike() {
 	shift 2
 	case $action in
 	wipe | restore) each kill "$@" ;;
+	restart) ./waypoint restart --dir cluster "${how[@]}" >>restarts.log ;;
 	*) each "$action" "$@" ;;
 	esac
 	sleep "$seconds"
@@ -70,14 +71,20 @@ while has_time; do
 	mapfile -t zone < <(jq -r --arg n "$node" '.nodes as $all | $all[] | select(.name == $n) as $v |
 		$all[] | select(.region == $v.region and .zone == $v.zone).name' cluster/cluster.json)
 	# The kinds of fault take turns, so that a short run has them all.
-	turn=$(((turn + 1) % 8))
+	turn=$(((turn + 1) % 10))
+	# The shoppers' home moves meanwhile. The next move finishes one that a fault interrupts.
+	./waypoint home set --dir cluster witness: "${regions[turn % ${#regions[@]}]}" >>homes.log 2>&1 &
+	move=$!
 	case $turn in
+	8) how=(--together) && strike restart 0 "${all[@]}" ;;
+	9) how=(--region "$region") && strike restart 0 "$region" ;;
 	0) strike kill 0.5 "${all[@]}" ;;
 	1 | 4) strike cut "$((RANDOM % 8 + 2))" "$region" ;;
 	*) if ((RANDOM % 2)); then victims=("$node"); else victims=("${zone[@]}"); fi
 		strike "${actions[turn]}" "$seconds" "${victims[@]}" ;;
 	esac
 	recover
+	wait "$move" || true
 done
 
 judge

@@ -28,6 +28,7 @@ type recordCommand struct {
 	Scopes     string        `placeholder:"FILE" help:"What 'waypoint scope list' printed. Keys of these scopes are used too. To declare one under load, replace the file by renaming another."`
 	Rate       int           `default:"1000" help:"About how many calls to make a second."`
 	Delay      bool          `help:"Hold a token that changes region for the cluster file's one-way delay. A dev cluster needs this."`
+	Decisions  bool          `default:"true" negatable:"" help:"Also hold seats, count and fill carts."`
 	DropTokens bool          `help:"Send 'new' in place of every token, to see that the check fails."`
 }
 
@@ -140,6 +141,10 @@ func (r *recorder) run() error {
 	start(1, func(s *session, _ int) { s.writeAtomicRow() })
 	work.Go(r.newSession().writePipelines)
 	work.Go(r.newSession().readPipelines)
+	var stock map[string]tally
+	if r.Decisions {
+		work.Go(func() { stock = r.shop() })
+	}
 	if r.Scopes != "" {
 		start(scopedTasks, func(s *session, i int) {
 			(&task{session: s.roam(), travels: true, waits: i == 0}).run(r.relay.forRoamers)
@@ -164,6 +169,7 @@ func (r *recorder) run() error {
 	// A recorder whose clock is behind is still writing.
 	r.sleepUntil(r.end + settle + r.relay.lead())
 	r.readBack(writers)
+	r.takeStock(stock)
 	stop()
 	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps, r.knownScopes()[1:]}})
 	return err

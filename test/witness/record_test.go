@@ -25,7 +25,7 @@ func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	dir := t.TempDir()
 	base := recordCommand{
 		Cluster: filepath.Join(dir, clusterfile.Name), Keys: filepath.Join(dir, "keys"),
-		Scopes: filepath.Join(dir, "scopes"), Duration: 3 * time.Second, Rate: 500, Delay: true, DropTokens: dropTokens,
+		Scopes: filepath.Join(dir, "scopes"), Duration: 3 * time.Second, Rate: 500, Delay: true, Decisions: true, DropTokens: dropTokens,
 	}
 	if err := secure.Create(base.Keys); err != nil {
 		t.Fatal(err)
@@ -99,6 +99,16 @@ func requireRightAnswers(t *testing.T, r *run) {
 		if f := r.verdict[p]; f.checked == 0 || f.broken > 0 {
 			t.Errorf("%q: %d checked, %d broken", wording[p][0], f.checked, f.broken)
 		}
+	}
+	// A short run on a busy machine need not have every kind of decision.
+	var checked int
+	for _, p := range []promise{heldOnce, countedOnce, inOrder, cartWhole, decidedCausal} {
+		if checked += r.verdict[p].checked; r.verdict[p].broken > 0 {
+			t.Errorf("%q is broken", wording[p][0])
+		}
+	}
+	if checked == 0 {
+		t.Error("no decision was checked")
 	}
 }
 

@@ -43,6 +43,9 @@ func (e *event) String() string {
 	if e.Got != nil {
 		text += fmt.Sprint(" = ", e.Got[:min(most, len(e.Got))])
 	}
+	if e.Kind.shops() {
+		text += fmt.Sprint(" = ", e.Number)
+	}
 	return fmt.Sprintf("%s, on %s from %v to %v by recorder %d %s", text, e.node, e.began(), e.ended(), e.from.Index, e.last().Outcome)
 }
 
@@ -55,6 +58,8 @@ type run struct {
 	byID    map[ref]*event
 	writes  map[string][]*event // by key
 	scopes  map[string]scope    // by prefix
+	// shopping has the shoppers' calls, which events lacks, in the same order.
+	shopping []*event
 	clocks
 	verdict
 }
@@ -97,6 +102,8 @@ func newRun(records []*record, skew micros) (*run, error) {
 		}
 	}
 	slices.SortStableFunc(r.events, func(a, b *event) int { return cmp.Compare(a.when.From, b.when.From) })
+	r.shopping = slices.DeleteFunc(slices.Clone(r.events), func(e *event) bool { return !e.Kind.shops() })
+	r.events = slices.DeleteFunc(r.events, func(e *event) bool { return e.Kind.shops() })
 	return r, nil
 }
 

@@ -130,12 +130,15 @@ func (s *session) outcome(node int, reply resp.Value, err error) string {
 // send retries a command, records the call, and carries the session on. A reply
 // with a token must have so many elements after it, which send returns.
 func (s *session) send(c *Call, elements int, words ...string) []resp.Value {
-	var reply resp.Value
+	return s.conclude(c, elements, s.retry(c, words))
+}
+
+func (s *session) retry(c *Call, words []string) (reply resp.Value) {
 	for {
 		var t try
 		t, reply = s.try(words)
 		c.Tries = append(c.Tries, t)
-		if !c.retryable() || len(c.Tries) == s.tries || c.Kind.writes() && s.now()-c.began() > idLife {
+		if !c.retryable() || len(c.Tries) == s.tries || (c.Kind.writes() || c.Kind.shops()) && s.now()-c.began() > idLife {
 			break
 		}
 		if s.now() > s.deadline {
@@ -144,7 +147,7 @@ func (s *session) send(c *Call, elements int, words ...string) []resp.Value {
 		}
 		time.Sleep(time.Duration(min(len(c.Tries)-1, 20)) * 5 * time.Millisecond)
 	}
-	return s.conclude(c, elements, reply)
+	return reply
 }
 
 // conclude records a call whose last try had this reply.

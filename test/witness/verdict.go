@@ -22,6 +22,12 @@ const (
 	agreed
 	oneOrder
 	confined
+	heldOnce
+	countedOnce
+	inOrder
+	cartWhole
+	decidedCausal
+	decidedAtLast
 	promises
 )
 
@@ -40,12 +46,19 @@ var wording = [promises][2]string{
 	agreed:    {"4. all regions end the same", "values"},
 	oneOrder:  {"4. a key's writes have one order", "keys"},
 	confined:  {"a scope's keys stay in its regions", "keys"},
+
+	heldOnce:      {"no seat is held twice", "calls"},
+	countedOnce:   {"no increment is lost or doubled", "sizes"},
+	inOrder:       {"a decision reflects all earlier ones", "decisions"},
+	cartWhole:     {"a cart has each item once", "carts"},
+	decidedCausal: {"decisions are in a token's past", "reads"},
+	decidedAtLast: {"no shopper's call aborts", "calls"},
 }
 
 type finding struct {
 	checked, broken int
 	inconclusive    bool // too much was excused
-	moot            bool // the run had no scopes
+	moot            bool // the run had no scopes, or no decisions
 	remark          string
 	examples        []string
 }
