@@ -91,6 +91,8 @@ func (r *run) checkValue(e *event, i int, lanes keyWrites, carried past, snapsho
 	own := causal
 	if e.Kind == readBack {
 		own = durable
+	} else if r.followsBarrier(e) {
+		own = synced
 	}
 	r.count(own)
 	w := r.source(e, i)

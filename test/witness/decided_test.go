@@ -67,15 +67,20 @@ func TestDoctoredDecisionsAreCaught(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			var s story
 			test.doctor(shopping(&s))
-			r, err := s.save(t).judge()
-			if err != nil {
-				t.Fatal(err)
-			}
-			for p, f := range r.verdict {
-				if want := slices.Contains(test.broken, promise(p)); want != (f.broken > 0) {
-					t.Errorf("%q: want broken to be %v, and got %q", wording[p][0], want, f.examples)
-				}
-			}
+			s.requireBroken(t, test.broken)
 		})
+	}
+}
+
+func (s *story) requireBroken(t *testing.T, broken []promise) {
+	t.Helper()
+	r, err := s.save(t).judge()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for p, f := range r.verdict {
+		if want := slices.Contains(broken, promise(p)); want != (f.broken > 0) {
+			t.Errorf("%q: want broken to be %v, and got %q", wording[p][0], want, f.examples)
+		}
 	}
 }

@@ -82,6 +82,8 @@ const (
 	fill     kind = "fill"  // of a key that nobody had written when it was missed
 	merge    kind = "merge" // changes nothing
 	resend   kind = "copy"  // a late copy of a write, which must change nothing
+	pin      kind = "pin"   // gets a region's mark, which then covers its token
+	barrier  kind = "sync"  // comes after a mark's pin, if any, and the calls that it must cover
 )
 
 // The calls of shoppers, each on one key.

@@ -19,7 +19,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 	var longest, retried, excused, refusals, timed, inStall, stallsUsed int
 	for _, e := range r.events {
 		r.count(noAbort)
-		if e.Stuck || !e.answered() && !e.retryable() {
+		if e.Stuck || !e.answered() && !e.retryable() && !r.markOutlived(e, f) {
 			r.fail(noAbort, "a call that no retry cured", e)
 		} else if e.answered() && e.Tries[0].Outcome != "" {
 			retried++

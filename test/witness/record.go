@@ -34,7 +34,7 @@ type recordCommand struct {
 
 const (
 	// Of a recorder's sessions, residents never get a token from another region.
-	residents, travellers, plainSessions = 6, 4, 2
+	residents, travellers, plainSessions, receivers = 6, 4, 2, 6
 	// grace is how long calls are still retried after the load's end, and settle
 	// how long after that end the reading back begins.
 	grace, settle = 2 * second, 4 * second
@@ -141,6 +141,10 @@ func (r *recorder) run() error {
 	start(1, func(s *session, _ int) { s.writeAtomicRow() })
 	work.Go(r.newSession().writePipelines)
 	work.Go(r.newSession().readPipelines)
+	start(1, func(s *session, _ int) { s.stream() })
+	for range receivers {
+		work.Go(r.receiveStreams)
+	}
 	var stock map[string]tally
 	if r.Decisions {
 		work.Go(func() { stock = r.shop() })

@@ -100,12 +100,15 @@ func requireRightAnswers(t *testing.T, r *run) {
 			t.Errorf("%q: %d checked, %d broken", wording[p][0], f.checked, f.broken)
 		}
 	}
-	// A short run on a busy machine need not have every kind of decision.
+	// A short run on a busy machine need not have every kind of decision, or a barrier.
 	var checked int
 	for _, p := range []promise{heldOnce, countedOnce, inOrder, cartWhole, decidedCausal} {
 		if checked += r.verdict[p].checked; r.verdict[p].broken > 0 {
 			t.Errorf("%q is broken", wording[p][0])
 		}
+	}
+	if f := r.verdict[synced]; f.broken > 0 {
+		t.Errorf("%q is broken", wording[synced][0])
 	}
 	if checked == 0 {
 		t.Error("no decision was checked")

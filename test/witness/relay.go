@@ -18,6 +18,8 @@ type baton struct {
 	Resident bool
 	// Roams means that it is for a session that uses scopes.
 	Roams bool
+	// Marked means that Token is a stream's header, which covers After only at a barrier.
+	Marked bool
 }
 
 // message is a baton or, without one, a ping.
@@ -36,9 +38,9 @@ type peer struct {
 // relay passes batons and pings between recorders. They go by UDP, so that a
 // partition loses them and holds nobody up.
 type relay struct {
-	conn                                    *net.UDPConn
-	peers                                   []peer
-	forResidents, forTravellers, forRoamers chan baton
+	conn                                                  *net.UDPConn
+	peers                                                 []peer
+	forResidents, forTravellers, forRoamers, forReceivers chan baton
 
 	run   int64
 	index int
@@ -49,7 +51,7 @@ type relay struct {
 
 func listen(recorders []string, index int, run int64, now func() micros) (*relay, error) {
 	r := &relay{
-		forResidents: make(chan baton), forTravellers: make(chan baton), forRoamers: make(chan baton),
+		forResidents: make(chan baton), forTravellers: make(chan baton), forRoamers: make(chan baton), forReceivers: make(chan baton),
 		run: run, index: index, now: now, pings: map[int][]ping{},
 	}
 	for _, text := range recorders {
@@ -124,9 +126,12 @@ func (r *relay) receive() {
 // offer drops a baton if no session is idle: one that had waited would test little.
 func (r *relay) offer(b baton) {
 	inbox := r.forTravellers
-	if b.Resident {
+	switch {
+	case b.Marked:
+		inbox = r.forReceivers
+	case b.Resident:
 		inbox = r.forResidents
-	} else if b.Roams {
+	case b.Roams:
 		inbox = r.forRoamers
 	}
 	select {

@@ -16,7 +16,7 @@ type event struct {
 	node, region string
 	// when holds the whole call, on recorder 0's clock.
 	when span
-	// far has the other regions that may have served it, for keys of their scopes.
+	// far has the other regions that may have served it, for keys of their scopes or a barrier.
 	far []string
 
 	resolving bool

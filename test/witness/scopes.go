@@ -149,6 +149,11 @@ func (r *run) scopeOf(key string) scope {
 
 // farRegions returns the regions that a call may have been sent on to.
 func (r *run) farRegions(e *event) (regions []string) {
+	if mark := r.parent(e); e.Kind == barrier && (mark == nil || mark.Kind != pin) {
+		for _, n := range r.nodes {
+			regions = append(regions, n.Region)
+		}
+	}
 	for _, key := range e.Keys {
 		if sc := r.scopeOf(key); e.Kind != listing && !sc.keptIn(e.region) {
 			regions = append(regions, sc.Regions...)

@@ -14,6 +14,7 @@ const (
 	snapshots
 	spanning
 	fresh
+	synced
 	tokenSize
 	noAbort
 	inTime
@@ -38,6 +39,7 @@ var wording = [promises][2]string{
 	snapshots: {"2. MGET is one snapshot", "snapshots"},
 	spanning:  {"2. also across scopes", "snapshots"},
 	fresh:     {"2. plain reads are fresh", "values"},
+	synced:    {"2. a barrier covers its stream's sender", "values"},
 	tokenSize: {"2. a token is at most 128 bytes", "tokens"},
 	noAbort:   {"3. no call aborts", "calls"},
 	inTime:    {"3. a read waits at most 100 ms", "tries"},

@@ -119,12 +119,15 @@ func (s *session) follow() {
 // pass hands the token to a session of any recorder.
 func (t *task) pass(keys ...string) {
 	to := pick(t.relay.peers)
-	b := baton{t.token, t.after, keys, !t.travels && to.region == t.region, t.roams}
+	t.handOver(baton{Token: t.token, After: t.after, Keys: keys, Resident: !t.travels && to.region == t.region, Roams: t.roams}, to)
+}
+
+func (r *recorder) handOver(b baton, to peer) {
 	var delay time.Duration
-	if t.Delay {
-		delay = t.cluster.RTT(t.region, to.region) / 2
+	if r.Delay {
+		delay = r.cluster.RTT(r.region, to.region) / 2
 	}
-	time.AfterFunc(delay, func() { t.relay.send(&b, to) })
+	time.AfterFunc(delay, func() { r.relay.send(&b, to) })
 }
 
 // take joins another session's token. Most tasks let go of one that is refused, so
