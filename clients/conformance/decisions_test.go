@@ -136,14 +136,16 @@ func racingDecisions(s *stage) {
 		})
 	}
 	all.Wait()
+	// Those who got an answer are judged first, so that another's refusal hides no wrong one.
+	answered := slices.DeleteFunc(slices.Clone(results), func(got []string) bool { return strings.Contains(fmt.Sprint(got), "!") })
 	counts := map[string]bool{}
-	for _, got := range results {
-		if strings.Contains(fmt.Sprint(got), "!") {
-			s.spoil("a buyer got %q", got)
-		}
-		if counts[got[1]] = true; got[0] != results[0][0] || got[2] != got[0] {
+	for _, got := range answered {
+		if counts[got[1]] = true; got[0] != answered[0][0] || got[2] != got[0] {
 			s.Fatalf("the buyers disagree on who holds the seat: %q", results)
 		}
+	}
+	if len(counts) == len(answered) && len(answered) < buyers {
+		s.spoil("a buyer was refused: %q", results)
 	}
 	if len(counts) != buyers || !counts[strconv.Itoa(buyers)] {
 		s.Errorf("the counts are not 1 to %d: %q", buyers, results)
