@@ -1,7 +1,7 @@
 package faults
 
 import (
-	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -87,19 +87,56 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 	})
 }
 
-// Sessions from the east read in the west, and retry at once. Some share a connection with
-// the local sessions, whose replies come in order.
+// The yardstick is a twin cluster with the same load and no cut, timed in the same seconds, since
+// the machine's own pace can double a p99 from one moment to the next. A p99 of 4 s rests on a dozen
+// sessions, so those of several new pairs are pooled. See journal/a-twin-as-the-yardstick.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
+	const pairs = 6
+	var cut, whole sessionTimes
+	for pair := range pairs {
+		t.Run(fmt.Sprint(pair), func(t *testing.T) {
+			r, twin := start(t, 2, 3), start(t, 2, 3)
+			measure, refusals := r.startCrossing()
+			measureTwin, _ := twin.startCrossing()
+			measureBoth := func(ours, twins *sessionTimes) {
+				var both sync.WaitGroup
+				both.Go(func() { measureTwin(twins) })
+				measure(ours)
+				both.Wait()
+			}
+			measureBoth(new(sessionTimes), new(sessionTimes))
+			r.fault("cut", "us-east")
+			measureBoth(&cut, &whole)
+			if refusals.Load() < 1000 {
+				t.Errorf("only %d crossing reads were refused", refusals.Load())
+			}
+		})
+		if t.Failed() {
+			return
+		}
+	}
+	for i, where := range []string{"their own", "a shared"} {
+		during, yardstick := percentile(cut[i], 99), percentile(whole[i], 99)
+		t.Logf("local sessions on %s connection: p99 %v of %d in the twins, and %v of %d in the cuts", where, yardstick, len(whole[i]), during, len(cut[i]))
+		if during > 2*yardstick {
+			t.Error("that is over twice as long")
+		}
+	}
+}
+
+// sessionTimes are those of local sessions on their own connection, and on a shared one.
+type sessionTimes [2][]time.Duration
+
+// startCrossing has sessions from the east read in the west, and retry at once. Some share a connection
+// with the local sessions, whose replies come in order. Measure runs those for 4 s, and adds their times.
+func (r *rig) startCrossing() (measure func(*sessionTimes), refusals *atomic.Int64) {
 	const retriers, length = 8, 4 * time.Second
-	r := start(t, 2, 3)
 	east, west := r.nodesIn("us-east")[0], r.nodesIn("us-west")[0]
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, refusals := r.t.Context(), new(atomic.Int64)
 	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer cancel()
+	defer r.t.Cleanup(wg.Wait) // the last to be added, so it runs before the connections close
 
 	var crossing atomic.Pointer[string]
-	var refusals atomic.Int64
 	traveller := r.session(east)
 	depart := func() {
 		traveller.write(history.Set, "fare")
@@ -126,9 +163,9 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 		})
 	}
 
-	// localP99 times sessions of a write and ten reads, each behind these commands.
-	localP99 := func(c *rawresp.Conn, ahead func() [][]string) time.Duration {
-		var took []time.Duration
+	// timeLocal times sessions of a write and ten reads, each behind these commands.
+	timeLocal := func(c *rawresp.Conn, ahead func() [][]string) (took []time.Duration) {
+		var sessions []span
 		for end := r.now() + length; r.now() < end; time.Sleep(2 * time.Millisecond) {
 			began, key := r.now(), r.unique("cart")
 			command := []string{"WP.SET", key, "12A", "new", "ID", rawresp.NewID(0)}
@@ -136,36 +173,26 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 				replies, err := pipeline(c, append(ahead(), command))
 				reply := replies[len(replies)-1]
 				if outcome(reply, err) != "" {
-					t.Errorf("a local session got %q, %v", reply.Text, err)
-					return 0
+					r.t.Errorf("a local session got %q, %v", reply.Text, err)
+					return nil
 				}
 				if reply.Kind == resp.Array {
 					reply = reply.Elems[0]
 				}
 				command = []string{"WP.GET", key, string(reply.Text)}
 			}
-			took = append(took, r.running(span{began, r.now()}))
+			sessions = append(sessions, span{began, r.now()})
 		}
-		return percentile(took, 99)
+		for _, s := range sessions { // only now, since a session may end before the canary has noted its stall
+			took = append(took, r.running(s))
+		}
+		return took
 	}
 	own, shared := r.connect(west), r.connect(west)
-	measure := func() (p99 [2]time.Duration) {
+	return func(took *sessionTimes) {
 		var both sync.WaitGroup
-		both.Go(func() { p99[0] = localP99(own, func() [][]string { return nil }) })
-		p99[1] = localP99(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })
+		both.Go(func() { took[0] = append(took[0], timeLocal(own, func() [][]string { return nil })...) })
+		took[1] = append(took[1], timeLocal(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })...)
 		both.Wait()
-		return p99
-	}
-	before := measure()
-	r.fault("cut", "us-east")
-	during := measure()
-	if refusals.Load() < 1000 {
-		t.Errorf("only %d crossing reads were refused", refusals.Load())
-	}
-	for i, where := range []string{"their own", "a shared"} {
-		t.Logf("local sessions on %s connection: p99 %v, and %v beside %d refusals", where, before[i], during[i], refusals.Load())
-		if during[i] > 2*before[i] {
-			t.Error("that is over twice as long")
-		}
-	}
+	}, refusals
 }
