@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -87,56 +89,56 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 	})
 }
 
-// The yardstick is a twin cluster with the same load and no cut, timed in the same seconds, since
-// the machine's own pace can double a p99 from one moment to the next. A p99 of 4 s rests on a dozen
-// sessions, so those of several new pairs are pooled. See journal/a-twin-as-the-yardstick.md.
+// The machine's own pace can multiply a p99 by five within seconds, and as often divides it. So
+// the verdict is on the geometric mean of a fixed number of cuts, each of which counts.
+// See journal/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
-	const pairs = 6
-	var cut, whole sessionTimes
-	for pair := range pairs {
-		t.Run(fmt.Sprint(pair), func(t *testing.T) {
-			r, twin := start(t, 2, 3), start(t, 2, 3)
-			measure, refusals := r.startCrossing()
-			measureTwin, _ := twin.startCrossing()
-			measureBoth := func(ours, twins *sessionTimes) {
-				var both sync.WaitGroup
-				both.Go(func() { measureTwin(twins) })
-				measure(ours)
-				both.Wait()
-			}
-			measureBoth(new(sessionTimes), new(sessionTimes))
-			r.fault("cut", "us-east")
-			measureBoth(&cut, &whole)
-			if refusals.Load() < 1000 {
-				t.Errorf("only %d crossing reads were refused", refusals.Load())
+	const cuts = 12
+	connections := [2]string{"their own", "a shared"}
+	var ratios [2][]float64
+	for cut := range cuts {
+		sound := t.Run(fmt.Sprint(cut), func(t *testing.T) {
+			before, during := localP99AroundACut(t)
+			for i, where := range connections {
+				t.Logf("local sessions on %s connection: p99 %v, and %v in the cut", where, before[i], during[i])
+				ratios[i] = append(ratios[i], float64(during[i])/float64(before[i]))
 			}
 		})
-		if t.Failed() {
+		if !sound {
 			return
 		}
 	}
-	for i, where := range []string{"their own", "a shared"} {
-		during, yardstick := percentile(cut[i], 99), percentile(whole[i], 99)
-		t.Logf("local sessions on %s connection: p99 %v of %d in the twins, and %v of %d in the cuts", where, yardstick, len(whole[i]), during, len(cut[i]))
-		if during > 2*yardstick {
+	for i, where := range connections {
+		mean := geometricMean(ratios[i])
+		t.Logf("on %s connection, a cut multiplies the p99 by %.2f: %.2f", where, mean, ratios[i])
+		if mean > 2 {
 			t.Error("that is over twice as long")
 		}
 	}
 }
 
-// sessionTimes are those of local sessions on their own connection, and on a shared one.
-type sessionTimes [2][]time.Duration
+func geometricMean(factors []float64) float64 {
+	product := 1.0
+	for _, factor := range factors {
+		product *= factor
+	}
+	return math.Pow(product, 1/float64(len(factors)))
+}
 
-// startCrossing has sessions from the east read in the west, and retry at once. Some share a connection
-// with the local sessions, whose replies come in order. Measure runs those for 4 s, and adds their times.
-func (r *rig) startCrossing() (measure func(*sessionTimes), refusals *atomic.Int64) {
+// localP99AroundACut times local sessions in a new cluster, while sessions from the east read in
+// the west, and retry at once. The first of each result is for a connection of their own. The
+// second is for one that they share with those, whose replies come in order.
+func localP99AroundACut(t *testing.T) (before, during [2]time.Duration) {
 	const retriers, length = 8, 4 * time.Second
+	r := start(t, 2, 3)
 	east, west := r.nodesIn("us-east")[0], r.nodesIn("us-west")[0]
-	ctx, refusals := r.t.Context(), new(atomic.Int64)
+	ctx, cancel := context.WithCancel(t.Context())
 	var wg sync.WaitGroup
-	defer r.t.Cleanup(wg.Wait) // the last to be added, so it runs before the connections close
+	defer wg.Wait()
+	defer cancel()
 
 	var crossing atomic.Pointer[string]
+	var refusals atomic.Int64
 	traveller := r.session(east)
 	depart := func() {
 		traveller.write(history.Set, "fare")
@@ -163,9 +165,9 @@ func (r *rig) startCrossing() (measure func(*sessionTimes), refusals *atomic.Int
 		})
 	}
 
-	// timeLocal times sessions of a write and ten reads, each behind these commands.
-	timeLocal := func(c *rawresp.Conn, ahead func() [][]string) (took []time.Duration) {
-		var sessions []span
+	// localP99 times sessions of a write and ten reads, each behind these commands.
+	localP99 := func(c *rawresp.Conn, ahead func() [][]string) time.Duration {
+		var took []time.Duration
 		for end := r.now() + length; r.now() < end; time.Sleep(2 * time.Millisecond) {
 			began, key := r.now(), r.unique("cart")
 			command := []string{"WP.SET", key, "12A", "new", "ID", rawresp.NewID(0)}
@@ -173,26 +175,31 @@ func (r *rig) startCrossing() (measure func(*sessionTimes), refusals *atomic.Int
 				replies, err := pipeline(c, append(ahead(), command))
 				reply := replies[len(replies)-1]
 				if outcome(reply, err) != "" {
-					r.t.Errorf("a local session got %q, %v", reply.Text, err)
-					return nil
+					t.Errorf("a local session got %q, %v", reply.Text, err)
+					return 0
 				}
 				if reply.Kind == resp.Array {
 					reply = reply.Elems[0]
 				}
 				command = []string{"WP.GET", key, string(reply.Text)}
 			}
-			sessions = append(sessions, span{began, r.now()})
+			took = append(took, r.running(span{began, r.now()}))
 		}
-		for _, s := range sessions { // only now, since a session may end before the canary has noted its stall
-			took = append(took, r.running(s))
-		}
-		return took
+		return percentile(took, 99)
 	}
 	own, shared := r.connect(west), r.connect(west)
-	return func(took *sessionTimes) {
+	measure := func() (p99 [2]time.Duration) {
 		var both sync.WaitGroup
-		both.Go(func() { took[0] = append(took[0], timeLocal(own, func() [][]string { return nil })...) })
-		took[1] = append(took[1], timeLocal(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })...)
+		both.Go(func() { p99[0] = localP99(own, func() [][]string { return nil }) })
+		p99[1] = localP99(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })
 		both.Wait()
-	}, refusals
+		return p99
+	}
+	before = measure()
+	r.fault("cut", "us-east")
+	during = measure()
+	if refusals.Load() < 1000 {
+		t.Errorf("only %d crossing reads were refused", refusals.Load())
+	}
+	return before, during
 }
