@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // heard is, for each region, how many writes had been issued when the newest
@@ -16,9 +17,10 @@ func (w *world) noteHeard(from, to *machine, writes int) {
 }
 
 // missAt returns the moment of a read's miss, with the writes that no word of can
-// have reached its region yet.
-func (w *world) missAt(read *call) oracle.Moment {
+// have reached its region yet, and the fills that its cut leaves out.
+func (w *world) missAt(read *call, miss *mvcc.Miss) oracle.Moment {
 	moment, m := w.moment(), read.m
+	moment.Uncovered = w.uncovered(read, miss)
 	if read.op.Far {
 		return moment
 	}
@@ -28,4 +30,18 @@ func (w *world) missAt(read *call) oracle.Moment {
 		}
 	}
 	return moment
+}
+
+// uncovered returns the fills that are not logged yet, or have a copy beyond a miss's cut.
+func (w *world) uncovered(read *call, miss *mvcc.Miss) (fills oracle.Set) {
+	cut := read.op.Token.Past()
+	for r := range cut {
+		cut[r] = max(cut[r], miss.Through)
+	}
+	for n, wr := range w.writes {
+		if stamps, logged := w.custody.filled[n]; wr.Fill != nil && (!logged || !cut.Covers(&stamps)) {
+			fills.Add(n)
+		}
+	}
+	return fills
 }

@@ -111,3 +111,26 @@ func TestExcusesAreNoWiderThanTheirReasons(t *testing.T) {
 		})
 	}
 }
+
+func TestAFillTakesTheDeadlineOfAnotherOnlyIfItsMissDidNotCoverThat(t *testing.T) {
+	for _, missedFirst := range []bool{false, true} {
+		for _, covered := range []bool{false, true} {
+			s, a, b := &story{History: New(1)}, &Past{}, &Past{}
+			first := s.write(a, Write{Fill: s.now()})
+			if !missedFirst {
+				s.retime(a, first, 99)
+			}
+			missed := s.now()
+			if !covered {
+				missed.Uncovered.Add(first)
+			}
+			second := s.write(b, Write{Fill: missed})
+			if missedFirst {
+				s.retime(a, first, 99)
+			}
+			if retimed, err := s.CheckExpiry(second, 99, Set{}); err != nil || retimed == covered {
+				t.Errorf("missed first %t, covered %t: explained %t, %v", missedFirst, covered, retimed, err)
+			}
+		}
+	}
+}

@@ -64,6 +64,8 @@ type Moment struct {
 	Clock stamp.Time
 	// Unheard, for a miss, holds writes that cannot have reached its region yet.
 	Unheard Set
+	// Uncovered, for a miss, holds the fills that had been issued, and whose stamps its cut did not cover.
+	Uncovered Set
 	// Hidden holds writes that a shard may hide, having lost others. A miss may have seen those.
 	Hidden Set
 	// Retimed, for a read, holds the changes of TTL that it must reflect.

@@ -30,15 +30,29 @@ func (h *History) Retime(key int, deadline stamp.Time, p *Past) int {
 // mayTouch reports whether r may have changed w. One that reads its key again may have
 // changed an earlier value too, but none that beats its Target.
 func (h *History) mayTouch(r *Retiming, w *Write) bool {
-	// A fill whose miss came before the change ended may be its target's twin.
-	twin := w.Fill != nil && w.Fill.Writes <= r.Writes && (r.Target == Miss || h.Writes[r.Target].Fill != nil)
-	if r.Key != w.Key || w.number >= r.Writes && !twin {
+	switch {
+	case r.Key != w.Key:
 		return false
-	}
-	if r.Target == Miss || r.MayDelete || w.Fill != nil || h.Writes[r.Target].Fill != nil {
+	case w.Fill != nil && h.hasTwin(r, w):
+		return true
+	case w.number >= r.Writes:
+		return false
+	case r.Target == Miss || r.MayDelete || r.Target == w.number:
 		return true
 	}
-	return !h.beats(w.number, r.Target)
+	return w.Fill == nil && (h.Writes[r.Target].Fill != nil || !h.beats(w.number, r.Target))
+}
+
+// hasTwin reports whether r may have been made for a fill that the miss of fill w did not reflect.
+// It then holds for w too, however late that miss was made.
+func (h *History) hasTwin(r *Retiming, w *Write) bool {
+	for n := range h.fills[w.Key].All() {
+		target := n == r.Target || r.Target == Miss && n < r.Writes && !h.Writes[n].Delete
+		if target && (n >= w.Fill.Writes || w.Fill.Uncovered.Has(n) || w.Fill.Hidden.Has(n)) {
+			return true
+		}
+	}
+	return false
 }
 
 // changes reports whether a known retiming was made for write n, and returns the
