@@ -84,8 +84,8 @@ func (m *machine) expanded(r *mvcc.Record) []byte {
 
 // checkDictionaries fails the run if a batch takes a scope's dictionary out of its regions.
 func (w *world) checkDictionaries(batch []byte, to *machine) {
-	for reader := new(wire.Reader); w.packs && len(batch) > 0; {
-		_, message, rest, _ := reader.Next(batch) // its receiver reports a bad one
+	for w.packs && len(batch) > 0 {
+		_, message, rest, _ := w.sent.Next(batch) // its receiver reports a bad one
 		if d, ok := message.(*wire.Dictionary); ok && d.Content[0] != 0 {
 			w.count("dictionaries of scopes sent")
 			if !topology.RegionSet(d.Content[0]).Has(to.id.Region()) {
