@@ -22,9 +22,7 @@ var harmless = []fault{
 var budgeted = []fault{(*world).loseData, (*world).loseData, (*world).move, (*world).replace, (*world).ambush}
 
 func (w *world) startFaults() {
-	for _, m := range w.machines {
-		m.plansRestarts = true
-	}
+	w.plansRestarts = true
 	switch w.scenario {
 	case Outage:
 		w.after(w.between(0, 200*ms), w.outage)
@@ -245,14 +243,16 @@ func (w *world) pauseFor(m *machine, d stamp.Time) {
 	}
 }
 
-func (w *world) crash(m *machine) { w.crashFor(m, w.faultSpan()) }
+func (w *world) crash(m *machine) {
+	d := w.faultSpan()
+	w.crashFor(m, d)
+	w.planRestart(d, m)
+}
 
 func (w *world) crashFor(m *machine, d stamp.Time) {
-	if m.node != nil {
+	if m.node != nil || m.kept != nil {
 		w.strike("crash", m)
-		if m.plansRestarts && m.running() && (m.boots+m.index)%2 == 0 {
-			m.stopAsPlanned()
-		}
+		m.kept = nil // a planned restart may be killed too
 		m.stop(20 * ms)
 		w.restartAfter(m, d)
 	}
@@ -274,6 +274,7 @@ func (w *world) crashMany(m *machine) {
 	for _, m := range victims {
 		w.crashFor(m, w.between(0, d))
 	}
+	w.planRestart(d, victims...)
 }
 
 func (w *world) stepClock(m *machine) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
@@ -13,6 +14,24 @@ type keptMemory struct {
 	arenas  slab.Arenas
 	batches [][]byte
 	reboots uint64
+}
+
+// planRestart may restart machines together, some time after they are back from a crash of length d.
+// So a run has restarts only where it could have crashes, and no fewer of those.
+func (w *world) planRestart(d stamp.Time, machines ...*machine) {
+	if !w.plansRestarts || w.percent(50) {
+		return
+	}
+	w.after(d+w.faultSpan(), func() {
+		down := w.faultSpan()
+		for _, m := range machines {
+			if m.running() && !w.healed {
+				w.strike("planned restart", m)
+				m.stopAsPlanned()
+				w.restartAfter(m, w.between(0, down))
+			}
+		}
+	})
 }
 
 // stopAsPlanned is stop for a running node that keeps its memory.

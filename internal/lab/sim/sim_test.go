@@ -26,7 +26,7 @@ func TestSchedules(t *testing.T) {
 		"moves completed", "checkpoints completed", "fault: empty disk", "fault: region added", "fault: crossed takeovers",
 		"schedules: outage", "schedules: partition", "node: repairs", "node: state copies", "node: snapshot retries",
 		"refused: OOM", "node: evictions", "fault: region retired", "rounds begun", "rounds ended", "forged tokens", "values found secure",
-		"pins", "marks resolved", "stamps", "writes with a message's ID",
+		"pins", "marks resolved", "stamps", "writes with a message's ID", "fault: crash", "restarts that kept the memory",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("%d schedules had no %q", seeds, what)
