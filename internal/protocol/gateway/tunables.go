@@ -45,6 +45,9 @@ const (
 	// An Op that is on its way gets queueStages times the node's queueing, up to maxQueueing.
 	queueStages = 32
 	maxQueueing = stamp.Second
+	// renewHoldsFor is how long after it came a write gets more time for being held again. One that is
+	// sent anew whenever a hold ends would otherwise never be answered.
+	renewHoldsFor = 2 * stamp.Second
 	// slowBytesPerMicro is the least speed expected of values between nodes.
 	slowBytesPerMicro = 10
 
