@@ -45,7 +45,7 @@ func (c *chain) find(key []byte, settled *Record, view *View) (Record, *Entry) {
 	if e != nil {
 		shown = &e.Record
 	}
-	if shown.Flags != Dead && (c.many != nil || !bare(c.top.History) || settled.Flags != 0 || !bare(settled.History)) {
+	if shown.Flags != Dead && (c.many != nil || c.top.Flags != 0 || !bare(c.top.History) || settled.Flags != 0 || !bare(settled.History)) {
 		var top Record
 		top, e = c.applyAims(key, shown, e, settled, view)
 		shown = &top
