@@ -76,16 +76,41 @@ func outcome(r *Record) string {
 	return fmt.Sprint(r.Version, r.Flags, r.Type, retimingOf(r), r.Expires, string(r.Value), IsHint(r))
 }
 
-// agree reports whether two results of the same entries are the same. A fill whose value was freed before
-// its twin's change of TTL came may stay a miss, and must agree in all else.
-func agree(entries []*Entry, a, b *Record, same bool) bool {
+// rowMayBeGone reports whether the entries can be joined so that no record is left with the winner's
+// row when its twin's change of TTL reaches it; see aims_test.go. Its own must have been
+// freed, and the change must carry another row, or have lost its own to lower records.
+func rowMayBeGone(entries []*Entry, winner *Record) bool {
+	h := historyOf(winner)
+	at := slices.IndexFunc(entries, func(e *Entry) bool {
+		return e.Flags == Filled && e.isRetiming() && retimingOf(&e.Record) == h.retiming.id
+	})
+	if at < 0 || entries[at].Version == winner.Version {
+		return false
+	}
 	freed := slices.ContainsFunc(entries, func(e *Entry) bool {
-		return e.Version == a.Version && e.Flags == Dead|Filled || a.Version.Time < EndsBefore(&e.Record)
+		return e.Version == winner.Version && e.Flags == Dead|Filled || winner.Version.Time < EndsBefore(&e.Record)
 	})
-	twin := slices.ContainsFunc(entries, func(e *Entry) bool {
-		return e.Version != a.Version && e.isRetiming() && retimingOf(&e.Record) == retimingOf(a)
-	})
-	return same || freed && twin && a.Version == b.Version && retimingOf(a) == retimingOf(b) && (a.Flags|b.Flags)&Dead != 0
+	join := tombstoneRules{}.Join
+	for _, a := range entries {
+		for _, b := range entries {
+			change := join(join(entries[at].Original(), a.Original()), b.Original())
+			if change.Version != winner.Version && (change.Flags != Filled || historyOf(&change).digest != h.digest) {
+				return freed
+			}
+		}
+	}
+	return false
+}
+
+// lasting returns what no order of the entries may change of their result. That is all of it, but for such a row.
+func lasting(entries []*Entry, r Record) Record {
+	if !rowMayBeGone(entries, &r) {
+		return r
+	}
+	h := historyOf(&r)
+	r, h.evicted = Tombstone(&r, 0), 0
+	r.History = h.appendTo(nil, &r)
+	return r
 }
 
 func TestOrderAndRepetitionMakeNoDifferenceToAJoin(t *testing.T) {
@@ -93,8 +118,8 @@ func TestOrderAndRepetitionMakeNoDifferenceToAJoin(t *testing.T) {
 	for seed := range uint64(10000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		entries := anyEntries(r)
-		a, b := joinAnyhow(r, entries), joinAnyhow(r, entries)
-		if !agree(entries, &a, &b, outcome(&a) == outcome(&b) && bytes.Equal(a.History, b.History)) {
+		a, b := lasting(entries, joinAnyhow(r, entries)), lasting(entries, joinAnyhow(r, entries))
+		if outcome(&a) != outcome(&b) || !bytes.Equal(a.History, b.History) {
 			t.Fatalf("seed %d gives both %s and %s, with\n%+v and\n%+v", seed, outcome(&a), outcome(&b), historyOf(&a), historyOf(&b))
 		}
 		kinds[KindOf(&a)]++
@@ -111,9 +136,10 @@ func TestLookupsAndThinnedBacklogsAgreeWithTheJoin(t *testing.T) {
 	for seed := range uint64(10000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		entries := anyEntries(r)
-		want := joinAnyhow(r, entries)
+		want := lasting(entries, joinAnyhow(r, entries))
 		check := func(when string, s *Store) {
-			if got, _ := s.Find(keyspace.Hash(fare), fare, &Everything); !agree(entries, &got, &want, outcome(&got) == outcome(&want)) {
+			got, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
+			if got = lasting(entries, got); outcome(&got) != outcome(&want) {
 				t.Fatalf("seed %d, %s: found %s, but the join is %s", seed, when, outcome(&got), outcome(&want))
 			}
 		}
