@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -116,5 +117,25 @@ func TestBothSidesOfACutFitThoughLogsHadBorrowed(t *testing.T) {
 		}
 		mend()
 		w.watchMemory(2*second, func() {})
+	})
+}
+
+// A cached absence is a fill like any other, and takes room. One that is only told takes none.
+func TestAFullShardRefusesToCacheAnAbsenceButIsToldOfIt(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		for _, m := range w.machines {
+			m.arenas[0].Charge(memoryLimit)
+			defer m.arenas[0].Charge(-memoryLimit)
+		}
+		w.runFor(200 * ms)
+		for ttl, want := range []error{nil, gateway.ErrOOM} {
+			key := fmt.Sprint("row:", ttl)
+			miss := w.must(w.machines[0], key, gateway.Op{Kind: gateway.Get, Load: new(wire.LoadOptions)})
+			fill := gateway.Op{Kind: gateway.Fill, Token: miss.Token, Ticket: miss.Results[0].Ticket, TTL: stamp.Time(ttl) * second}
+			fill.Ticket.Absent = true
+			if err := w.do(w.machines[0], key, fill).Err; !errors.Is(err, want) {
+				w.failf("an absence for %d s gave %v", ttl, err)
+			}
+		}
 	})
 }
