@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 // explainAfter is how long a starting node waits to join its cluster before it takes
@@ -18,6 +20,7 @@ const explainAfter = 5 * time.Second
 // cannot serve yet refuses connections, as it did while it was down, so clients stay
 // with other nodes and no call waits for a journal's replay.
 type clientPort struct {
+	addr   string
 	socket *os.File
 	opened sync.Once
 }
@@ -46,7 +49,7 @@ func holdPort(l *net.TCPListener) (*clientPort, error) {
 	}
 	// Reuse gets past the last run's connections, but would let another process bind too.
 	err = errors.Join(err, setReuse(fd, 1), syscall.Bind(fd, addr), setReuse(fd, 0))
-	return &clientPort{socket: os.NewFile(uintptr(fd), "clients")}, err
+	return &clientPort{addr: l.Addr().String(), socket: os.NewFile(uintptr(fd), "clients")}, err
 }
 
 func setReuse(fd, on int) error {
@@ -54,17 +57,12 @@ func setReuse(fd, on int) error {
 }
 
 func (p *clientPort) listen() (*net.TCPListener, error) {
-	const longestBacklog = 1<<16 - 1 // the system lowers it to its own limit
 	defer p.socket.Close()
-	fd := int(p.socket.Fd())
-	if err := errors.Join(setReuse(fd, 1), syscall.Listen(fd, longestBacklog)); err != nil {
+	// A child that is being started may hold a copy of the socket for a moment longer.
+	if err := setReuse(int(p.socket.Fd()), 1); err != nil {
 		return nil, err
 	}
-	l, err := net.FileListener(p.socket)
-	if err != nil {
-		return nil, err
-	}
-	return l.(*net.TCPListener), nil
+	return socket.ListenForCrowds(p.addr, func() { p.socket.Close() })
 }
 
 // close gives the address up, unless a listener has it.

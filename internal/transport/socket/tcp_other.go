@@ -22,6 +22,11 @@ func (c *Conn) Progress() Progress { return Progress{} }
 // StampArrivals does nothing there.
 func StampArrivals(*net.TCPListener) {}
 
+// Go sets each connection's keep-alive there.
+const inheritsKeepAlive = false
+
+func bequeathKeepAlive(int) error { return nil }
+
 // InputAge is zero there too.
 func (c *Conn) InputAge() time.Duration { return 0 }
 
