@@ -90,8 +90,8 @@ func New(source Source) *Observer {
 	return o
 }
 
-// Refused counts an error reply. The prefix is the server's own word, never a client's.
-func (o *Observer) Refused(prefix string) { o.refusals.WithLabelValues(prefix).Inc() }
+// Refused counts n error replies. The prefix is the server's own word, never a client's.
+func (o *Observer) Refused(prefix string, n int) { o.refusals.WithLabelValues(prefix).Add(float64(n)) }
 
 // Mount adds the Observer's paths to mux.
 func (o *Observer) Mount(mux *http.ServeMux) {

@@ -19,6 +19,7 @@ type Backend interface {
 	Submit(calls []*host.Call, more bool) (anyReady bool)
 	Spot(key []byte) (gateway.Spot, bool)
 	LocalRead(read func(gateway.Reader) (more bool))
+	Screen() host.Screen
 	Lull()
 	Send(*socket.Conn)
 

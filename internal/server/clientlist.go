@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,7 @@ type listed struct {
 	// opened and heard are the server's uptime at the connection's start and latest input.
 	opened    time.Duration
 	heard     atomic.Int64
-	localAddr string
+	localAddr net.Addr
 	identity  atomic.Pointer[identity]
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type Server struct {
 	slow     slowLog
 	gate     overload.Gate
 	turns    turns
+	vain     vainLine
 	// allowed is what the reads in hand may bring of small values, and pieces has the
 	// free turns to fetch large ones.
 	allowed budget
@@ -60,6 +62,8 @@ type Server struct {
 	accepted int64
 	rejected int64
 	closed   bool
+	// countedAt is the uptime when accepted was last a multiple of crowdConnections.
+	countedAt time.Duration
 }
 
 // New returns a Server with no listener. Until Attach, it sends clients elsewhere.
@@ -68,6 +72,7 @@ func New(cfg Config) *Server {
 		cfg: cfg, born: time.Now(), conns: map[*conn]struct{}{},
 		abandon: make(chan struct{}), attached: make(chan struct{}), pieces: make(chan *socket.Poller, piecesAtOnce),
 	}
+	s.vain.turn = make(chan struct{}, 1)
 	for range piecesAtOnce {
 		s.pieces <- new(socket.Poller)
 	}
@@ -124,6 +129,7 @@ func (s *Server) admit(raw net.Conn, pauses uint32) {
 	most := s.MaxClients()
 	full := len(s.conns) >= most
 	s.accepted++
+	s.watchForCrowd()
 	if full {
 		s.rejected++
 	}
@@ -136,12 +142,34 @@ func (s *Server) admit(raw net.Conn, pauses uint32) {
 	s.conns[c] = struct{}{}
 	s.open.Add(1)
 	s.running.Go(func() {
+		growStack()
 		c.serve(full)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, c)
 		s.open.Add(-1)
 	})
+}
+
+// watchForCrowd asks for more threads before the processors' load shows the need. It needs s.mu.
+func (s *Server) watchForCrowd() {
+	if s.accepted%crowdConnections != 0 {
+		return
+	}
+	now := s.uptime()
+	if now-s.countedAt < crowdWithin {
+		threads.Behind()
+	}
+	s.countedAt = now
+}
+
+// growStack grows a new goroutine's stack while that is empty. Left to its first command, Go
+// would copy the stack at each doubling, and adjust every frame on it.
+//
+//go:noinline
+func growStack() {
+	var room [commandStackBytes]byte
+	runtime.KeepAlive(&room)
 }
 
 func (s *Server) each(f func(*conn)) {

@@ -131,6 +131,24 @@ const (
 	maxInputWait = 12 * time.Millisecond
 )
 
+// Calls in vain.
+const (
+	// Once vainCalls of one connection have been refused together, their line is in use for vainLasts.
+	vainCalls, vainLasts = chunkCalls / 2, time.Second
+	// Input of under vainBytes has too few commands to delay anyone.
+	vainBytes = 512
+	// The line moves for between minVainRun and maxVainRun before it gives way again.
+	minVainRun, maxVainRun = 100 * time.Microsecond, 4 * time.Millisecond
+)
+
+// New connections.
+const (
+	// A crowd is crowdConnections within crowdWithin, which takes about a third of a thread.
+	crowdConnections, crowdWithin = 64, 16 * time.Millisecond
+	// commandStackBytes makes a stack grow to the size that the commonest commands need.
+	commandStackBytes = 4 << 10
+)
+
 // The slow log.
 const (
 	// A command is logged if it takes slowAfter, and slowEntries are kept. Both are Redis's defaults.

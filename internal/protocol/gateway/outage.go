@@ -71,17 +71,26 @@ func (g *Gateway) isOut(p part) bool {
 	switch {
 	case o == nil:
 		return false
-	case g.env.Mono >= o.until || !g.lacksQuorum(p):
+	case !g.lasts(o, p):
 		g.endOutage(p.shard)
 		return false
-	case g.mayHaveQuorum(p), g.waiting < crowdBehindBacklog && g.env.Mono < g.busyTill(p):
+	case !g.isCertain(p):
 		return false
 	case g.env.Mono-o.trialAt >= nodeview.ReadWait:
 		o.trialAt = g.env.Mono
 	}
-	// Calls that come while the first trial could still be answered are trials too.
-	return g.env.Mono-o.trialAt > calmTrip
+	return !o.takesTrials(g.env.Mono)
 }
+
+func (g *Gateway) lasts(o *outage, p part) bool { return g.env.Mono < o.until && g.lacksQuorum(p) }
+
+// isCertain reports whether a part's silent group has had its time to answer.
+func (g *Gateway) isCertain(p part) bool {
+	return !g.mayHaveQuorum(p) && (g.waiting >= crowdBehindBacklog || g.env.Mono >= g.busyTill(p))
+}
+
+// takesTrials reports whether the first trial could still be answered. Calls that come meanwhile are trials too.
+func (o *outage) takesTrials(now stamp.Time) bool { return now-o.trialAt <= calmTrip }
 
 // lacksQuorum reports whether the node is in touch with under two replicas of a part's shard.
 func (g *Gateway) lacksQuorum(p part) bool {

@@ -1,6 +1,9 @@
 package resp
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // Version is the protocol version of a connection. Its methods write the
 // replies that differ between versions. The zero Version acts as V2.
@@ -101,6 +104,9 @@ func appendHeader(dst []byte, kind Kind, n int64) []byte {
 
 func appendLine(dst []byte, kind Kind, s string) []byte {
 	dst = append(dst, byte(kind))
+	if strings.IndexByte(s, '\r') < 0 && strings.IndexByte(s, '\n') < 0 {
+		return append(append(dst, s...), '\r', '\n')
+	}
 	for _, c := range []byte(s) {
 		if c == '\r' || c == '\n' {
 			c = ' '

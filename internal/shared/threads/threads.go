@@ -42,6 +42,9 @@ func Govern(most int) {
 		for at, used := time.Now(), workTime(); ; due.Reset(g.nextWindow()) {
 			least := awaitLook(due.C)
 			now, nowUsed := time.Now(), workTime()
+			if pressed.Swap(false) {
+				g.beginSpan()
+			}
 			if g.note(max(least, float64(nowUsed-used)/float64(now.Sub(at)))) {
 				use(g.threads)
 			}
@@ -63,17 +66,25 @@ func awaitLook(due <-chan time.Time) float64 {
 	}
 }
 
-var behind = make(chan struct{})
+// Behind sends on behind if there is one thread, and otherwise sets pressed.
+var (
+	behind  = make(chan struct{})
+	pressed atomic.Bool
+)
 
 // Behind says that work is queueing for the process's one thread, if it has only one. That
 // brings in more at once. Its use of processors would show it only a window or two later,
 // and not at all while a virtual machine's host takes part of the thread's time.
+//
+// A process that has several keeps them for another span.
 func Behind() {
-	if single.Load() {
-		select {
-		case behind <- struct{}{}:
-		default:
-		}
+	if !single.Load() {
+		pressed.Store(true)
+		return
+	}
+	select {
+	case behind <- struct{}{}:
+	default:
 	}
 }
 
@@ -111,6 +122,8 @@ func (g *governor) nextWindow() time.Duration {
 	return window
 }
 
+func (g *governor) beginSpan() { g.windows, g.sum = 0, 0 }
+
 // note takes a window's load, in cores, and reports whether threads has changed.
 func (g *governor) note(load float64) bool {
 	before := g.threads
@@ -132,7 +145,7 @@ func (g *governor) note(load float64) bool {
 		} else if g.sum < manyLoad*spanWindows {
 			g.threads = min(few, g.most)
 		}
-		g.windows, g.sum = 0, 0
+		g.beginSpan()
 	}
 	return g.threads != before
 }
