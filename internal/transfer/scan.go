@@ -34,7 +34,7 @@ func startOf(shard int) position {
 }
 
 func (p position) compare(o position) int {
-	return cmp.Or(cmp.Compare(p.shard, o.shard), cmp.Compare(p.cursor, o.cursor))
+	return cmp.Or(cmp.Compare(p.shard, o.shard), cmp.Compare(gateway.ScanProgress(p.cursor), gateway.ScanProgress(o.cursor)))
 }
 
 // listing is of one holder's shards if its region is alone, and otherwise of all.

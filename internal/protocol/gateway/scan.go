@@ -48,7 +48,7 @@ func (c *scan) next(g *Gateway) {
 const (
 	positionBits, highShardBits, lowShardBits = 37, 3, 13
 
-	_ = 1<<positionBits - table.Cursors // fails to compile if a replica's cursor does not fit
+	_ = 1<<positionBits - uint64(table.Positions) // fails to compile if a replica's cursor does not fit
 )
 
 // ScanShard returns the shard that a cursor is in.
@@ -56,6 +56,9 @@ func ScanShard(cursor uint64) keyspace.Shard {
 	high := cursor >> positionBits % (1 << highShardBits)
 	return keyspace.Shard(high<<lowShardBits | cursor>>(positionBits+highShardBits))
 }
+
+// ScanProgress returns a number that rises with each step within a shard. A cursor itself may fall.
+func ScanProgress(cursor uint64) uint64 { return table.Progress(scanPosition(cursor)) }
 
 func isCursor(n uint64) bool { return n < 1<<(positionBits+highShardBits+lowShardBits) }
 

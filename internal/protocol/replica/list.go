@@ -1,52 +1,33 @@
 package replica
 
 import (
-	"bytes"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
-	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// list returns the live keys from cursor on, as far as one step goes.
+// list returns the live keys from a position on, as far as one step goes.
 //
-// A cursor is a position in hash order, so the steps of a listing may go to
-// different replicas. Each step covers all of its range, settled or not, since the
+// A position means the same at every replica, so the steps of a listing may go to
+// different ones. Each step covers all of its range, settled or not, since the
 // replicas settle a key at different times.
-func (s *versions) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
+func (s *versions) list(position uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
+	keys, next := s.page(position, view) // which has copies of settled keys, since finding one may replace its record
 	met := map[string]bool{}
-	add := func(hash uint64, key []byte) {
-		if met[string(key)] {
-			return
+	for _, key := range keys {
+		if met[string(key)] || keyspace.Reserved(key) {
+			continue
 		}
 		met[string(key)] = true
-		if keyspace.Reserved(key) {
-			return
-		}
+		hash := keyspace.Hash(key)
 		record, _ := s.store.Find(hash, key, view)
 		// A commit record may set or delete a key that is marked.
 		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) && !mvcc.IsNoRow(&record) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
 		}
 	}
-	end := cursor
-	for more := true; more; more = end != 0 && len(met) < listBatch {
-		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), bytes.Clone(key)) }) // finding it may replace its record
-	}
-	first, last := table.FirstHash(cursor), table.FirstHash(end)-1 // the last step ends at zero
-	if s.store.SpillMayShow(view) {
-		for _, key := range s.spilled.Keys(first, last) {
-			add(keyspace.Hash(key), key)
-		}
-	}
-	for e := range s.store.Unsettled() {
-		if first <= e.Hash && e.Hash <= last {
-			add(e.Hash, e.Key)
-		}
-	}
-	reply.Position = end
+	reply.Position = next
 }
 
 // answerCount answers a wire.Count. It counts the keys that have a value, expired or not, and takes

@@ -36,7 +36,7 @@ type root struct {
 
 const (
 	// layout names the form of all that a reader sees, histories included. Raise it with any change to that.
-	layout = 2
+	layout = 3
 	_      = slab.RootBytes - unsafe.Sizeof(root{})
 )
 

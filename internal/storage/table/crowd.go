@@ -1,77 +1,71 @@
 package table
 
 import (
-	"bytes"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 )
 
-// The hash has no secret, so a writer can fill one segment with keys that it has crafted. They
-// slow each other down, and must be stopped without stopping others' keys that belong there too.
-// What tells them apart is their text: a writer that is held to some prefixes cannot vary those.
-// So a crowd is divided by stems, the longest beginnings of its keys that come in few kinds.
+// keyspace.Hash has no secret, so a writer can craft any number of keys for one segment. That
+// splits until it is at maxDepth, and is then "closed": it keeps the keys that it has, and each
+// new one is "displaced" to a second hash, which has a secret and so cannot be aimed.
+//
+// Invariants:
+//
+//   - A key lies at its own hash, or at its second if its own segment is closed. It stays there.
+//   - A closed segment stays closed, since segments are never joined.
+//   - Both hashes of a key are in one district, so tables agree on the keys of a whole district.
 
-const (
-	// CrowdKeys is far more than chance gives a segment.
-	CrowdKeys = 8192
-	// A stem has up to stemBytes, a crowd up to maxStems, and each is full with stemKeys. Stems
-	// shorten as more come, so a crowd grows by the product of the three at most.
-	stemBytes, maxStems, stemKeys = 64, 64, 8
-)
+const districtBits = 8
 
-// crowd counts the keys of a segment by their stems.
-type crowd struct {
-	keys, length int
-	stems        map[string]int
+// DistrictCursors is how many of Scan's cursors make up a district.
+const DistrictCursors = Cursors >> districtBits
+
+// Displacement is what a table needs to find its displaced keys. It is zero until a segment closes.
+type Displacement struct {
+	Secret [16]byte
+	// Districts has a bit for each one with a closed segment.
+	Districts [1 << districtBits / 8]uint8
 }
 
-// Crowded reports whether key is absent, and the table has too many keys with hashes
-// like its own, of which several begin as it does. The caller must then refuse it.
-func (t *Table) Crowded(key []byte) bool {
-	x := t.index
-	if x == nil || x.depth < maxDepth {
-		return false
+func (s segment) closed() bool { return s.depth == maxDepth }
+
+// noteClosed takes a tag of a closed segment.
+func (d *Displacement) noteClosed(t tag) {
+	if *d == (Displacement{}) {
+		_, _ = rand.Read(d.Secret[:]) // it never fails
 	}
-	s, _, b := t.find(tagOf(keyspace.Hash(key)), key)
-	if b != nil || s.used < CrowdKeys {
-		return false
+	district := uint64(t) / DistrictCursors
+	d.Districts[district/8] |= 1 << (district % 8)
+}
+
+func (d *Displacement) secondHash(hash uint64, key []byte) uint64 {
+	var room [128]byte
+	sum := sha256.Sum256(append(append(room[:0], d.Secret[:]...), key...))
+	const within = 1<<(64-districtBits) - 1
+	return hash&^within | binary.BigEndian.Uint64(sum[:])&within
+}
+
+// Displaces reports whether a Scan may meet keys of a cursor's district away from their own hashes.
+func (t *Table) Displaces(cursor uint64) bool {
+	district := cursor / DistrictCursors
+	return t.index != nil && t.index.displacement.Districts[district/8]>>(district%8)&1 != 0
+}
+
+// Locate returns the hash at which a key lies, or would if it were put now.
+func (t *Table) Locate(hash uint64, key []byte) uint64 {
+	if t.index == nil || t.index.depth < maxDepth {
+		return hash
 	}
-	// Counting is dear, so it waits until the crowd has changed by a stem's worth.
-	c := x.crowds[s.first]
-	if c == nil || max(c.keys-s.used, s.used-c.keys) >= stemKeys {
-		if x.crowds == nil || len(x.crowds) > t.keys/CrowdKeys { // some have dispersed
-			x.crowds = map[tag]*crowd{}
+	return t.locateInCrowds(hash, key)
+}
+
+// locateInCrowds is apart so that Locate is inlined.
+func (t *Table) locateInCrowds(hash uint64, key []byte) uint64 {
+	if own := tagOf(hash); t.index.segment(own).closed() {
+		if _, _, b := t.find(own, key); b == nil {
+			return t.index.displacement.secondHash(hash, key)
 		}
-		c = x.count(s)
-		x.crowds[s.first] = c
 	}
-	return c.stems[string(c.stem(key))] >= stemKeys
-}
-
-func (x *index) count(s segment) *crowd {
-	c := &crowd{keys: s.used, length: stemBytes, stems: map[string]int{}}
-	for _, slot := range s.slots {
-		if slot != 0 {
-			c.stems[string(c.stem(block(x.arena.Block(slot.ref())).key()))]++
-		}
-		for len(c.stems) > maxStems {
-			c.shorten()
-		}
-	}
-	return c
-}
-
-// stem goes by the name of a group, as grants do.
-func (c *crowd) stem(key []byte) []byte {
-	name := bytes.TrimPrefix(key, []byte(keyspace.GroupPrefix))
-	return name[:min(len(name), c.length)]
-}
-
-func (c *crowd) shorten() {
-	c.length--
-	shorter := map[string]int{}
-	for stem, keys := range c.stems {
-		shorter[stem[:min(len(stem), c.length)]] += keys
-	}
-	c.stems = shorter
+	return hash
 }

@@ -2,7 +2,6 @@ package table
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -10,35 +9,46 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
-func TestACrowdShutsOutOnlyItsOwnKind(t *testing.T) {
-	const place = 0xabcde << 44
-	rng := rand.New(rand.NewPCG(1, 2))
-	alike := func(prefix string) []byte { return keyspacetest.KeyUnder(prefix, place|rng.Uint64()>>20) }
-	for name, prefix := range map[string]func(i int) string{
-		"one prefix": func(int) string { return "tenant:1:pages::" },
-		"all that a grant allows": func(int) string {
-			return "tenant:1" + string(keyspacetest.KeyWithHash(rng.Uint64()))
-		},
-		"one prefix after another": func(i int) string { return fmt.Sprintf("tenant:1:%07d", i/CrowdKeys*i) },
-	} {
-		table := New(mapped(t))
-		for i := range 3 * CrowdKeys {
-			if key := alike(prefix(i)); !table.Crowded(key) {
-				table.Put(keyspace.Hash(key), key, Record{})
-			}
+const craftedPrefix, craftedHash = "crafted:", 0xabcde << 44
+
+// craftedKeys returns keys of one segment, with so many hashes among them.
+func craftedKeys(n, hashes int) (keys []string) {
+	for i := range n {
+		keys = append(keys, string(keyspacetest.KeyUnder(fmt.Sprintf("%s%08d", craftedPrefix, i), craftedHash|uint64(i%hashes)<<slab.RefBits)))
+	}
+	return keys
+}
+
+// undisplaced returns how many keys lie at craftedHash.
+func (p *pair) undisplaced() (n int) {
+	p.table.Range(CursorOf(craftedHash), CursorOf(craftedHash)+1, func([]byte, Record) { n++ })
+	return n
+}
+
+func TestCraftedKeysAreSpreadBySecretAndOutlastARestart(t *testing.T) {
+	keys, arena := craftedKeys(5000, 1), mapped(t)
+	pairs := []*pair{newPair(t, arena), newPair(t, arena)}
+	for _, p := range pairs {
+		for _, key := range keys {
+			p.put(key, Record{Value: []byte(key)})
 		}
-		if keys := table.Len(); keys < CrowdKeys || keys > CrowdKeys*3/2 {
-			t.Errorf("%s: %d keys were taken", name, keys)
+		kept := p.table.Keep()
+		p.table = New(arena)
+		p.table.Resume(&kept)
+		p.checkAll()
+		if n := p.undisplaced(); n > 2*splitKeys {
+			t.Errorf("a lookup passes %d keys", n)
 		}
-		for _, other := range []string{"fare:LH4", "tenant:2:pages::", "tenant:2", keyspace.GroupPrefix + "f"} {
-			if table.Crowded(alike(other)) {
-				t.Errorf("%s: a key under %q is refused", name, other)
-			}
+		if at := CursorOf(craftedHash); !p.table.Displaces(at) || p.table.Displaces(at+DistrictCursors) {
+			t.Error("the table names the wrong districts")
 		}
+	}
+	if last := []byte(keys[len(keys)-1]); pairs[0].table.Locate(craftedHash, last) == pairs[1].table.Locate(craftedHash, last) {
+		t.Error("two tables have one secret")
 	}
 }
 
-// Writes that were under way when their crowd filled up must all be stored.
+// A district's closed segments go on taking displaced keys.
 func TestASegmentOutgrowsTheLargestClass(t *testing.T) {
 	for _, arena := range []*slab.Arena{mapped(t), slab.NewOnHeap()} {
 		x := newIndex(arena, nil)

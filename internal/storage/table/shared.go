@@ -94,7 +94,7 @@ type lookup struct{ shape, record seqlock.Watch }
 func (l lookup) holds() bool { return l.shape.Holds() && l.record.Holds() }
 
 // Read appends to dst the stored form of key's record, if it has one; see First. It never waits,
-// and reports false if the writer got in the way.
+// and reports false if the writer got in the way, or the key may be displaced.
 func (root *Root) Read(m *slab.Mapping, dst []byte, hash uint64, key []byte) (_ []byte, sure bool) {
 	t := tagOf(hash)
 	l := lookup{root.shapes[shapeOf(t)].Watch(), root.record(t).Watch()}
@@ -104,7 +104,7 @@ func (root *Root) Read(m *slab.Mapping, dst []byte, hash uint64, key []byte) (_ 
 	}
 	entries := slab.Words[entry](m.Block(directory.ref()), directoryHeaderBytes, 1<<directory.depth())
 	e := seqlock.Load(&entries[t>>(tagBits-directory.depth())])
-	if !l.holds() || e == 0 || segmentBytes(int(e>>slotsShift)) > slab.MaxSharedBytes {
+	if !l.holds() || e == 0 || e.depth() == maxDepth || segmentBytes(int(e>>slotsShift)) > slab.MaxSharedBytes {
 		return dst, false
 	}
 	s := segment{slots: slab.Words[slot](m.Block(e.ref()), segmentHeaderBytes, int(e>>slotsShift)), depth: e.depth()}

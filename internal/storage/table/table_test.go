@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -32,6 +33,8 @@ type pair struct {
 	t     *testing.T
 	table *Table
 	model map[string]Record
+	// crafted says that the table has been given some of craftedKeys.
+	crafted bool
 
 	cursor uint64
 	owed   map[string]bool // present since the running scan began, and not yet visited
@@ -57,6 +60,7 @@ func (p *pair) get(key string) {
 }
 
 func (p *pair) put(key string, r Record) {
+	p.crafted = p.crafted || strings.HasPrefix(key, craftedPrefix)
 	want, has := p.model[key]
 	want.Value, want.History = nil, nil
 	wins := !has || !r.Version.Less(want.Version)
@@ -73,9 +77,15 @@ func (p *pair) delete(key string) {
 	p.table.Delete(keyspace.Hash([]byte(key)), []byte(key))
 	delete(p.model, key)
 	delete(p.owed, key)
+	if p.crafted {
+		delete(p.seen, key) // it may come back at its second hash
+	}
 }
 
 func (p *pair) clear() {
+	if p.crafted {
+		clear(p.seen)
+	}
 	p.table.Clear()
 	clear(p.model)
 	clear(p.owed)
@@ -92,13 +102,13 @@ func (p *pair) scan() {
 	before := len(p.seen)
 	p.cursor = p.table.Scan(p.cursor, func(key []byte, r Record) {
 		want, has := p.model[string(key)]
-		if !has || !same(r, want) || p.seen[string(key)] || uint64(tagOf(keyspace.Hash(key))) < p.cursor {
+		if !has || !same(r, want) || p.seen[string(key)] || uint64(tagOf(p.table.Locate(keyspace.Hash(key), key))) < p.cursor {
 			p.t.Fatalf("Scan(%d) gave %q wrongly, or twice", p.cursor, key)
 		}
 		p.seen[string(key)] = true
 		delete(p.owed, string(key))
 	})
-	if n := len(p.seen) - before; n > 2*scanKeys {
+	if n := len(p.seen) - before; n > 2*scanKeys && !p.crafted {
 		p.t.Fatalf("one Scan visited %d keys", n)
 	}
 	if p.cursor == 0 && len(p.owed) > 0 {
@@ -193,6 +203,7 @@ func TestAgainstModel(t *testing.T) {
 		{"tiny", plainKeys(12), 20, 300, 40},
 		{"splitting", plainKeys(8000), 1, 40_000, 300},
 		{"colliding", collidingKeys(), 3, 3000, 100},
+		{"crafted", craftedKeys(5000, 64), 2, 12_000, 100},
 		{"large", plainKeys(40), 1, 200, 1 << 20},
 	} {
 		for seed := range uint64(c.seeds) {

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// rankedPageBytes is about the size of a page of pageByRank.
+const rankedPageBytes = 512 << 10
+
+// page returns the keys of one step of a listing, live or not and some twice, and the next position.
+func (s *versions) page(position uint64, view *mvcc.View) (keys [][]byte, next uint64) {
+	switch cursor, rank := table.SplitPosition(position); {
+	case cursor >= table.Cursors:
+		return nil, 0
+	case rank != 0 || s.store.Displaces(cursor):
+		return s.pageByRank(cursor-cursor%table.DistrictCursors, rank, view)
+	default:
+		return s.pageByHash(cursor, view)
+	}
+}
+
+// pageByHash stops short of any district with displaced keys.
+func (s *versions) pageByHash(cursor uint64, view *mvcc.View) (keys [][]byte, next uint64) {
+	end := cursor
+	for more := true; more; more = end != 0 && len(keys) < listBatch {
+		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { keys = append(keys, bytes.Clone(key)) })
+	}
+	end = cmp.Or(end, table.Cursors)
+	for district := cursor - cursor%table.DistrictCursors; district < end; district += table.DistrictCursors {
+		if s.store.Displaces(district) {
+			end = district
+			keys = slices.DeleteFunc(keys, func(key []byte) bool { return table.CursorOf(keyspace.Hash(key)) >= end })
+		}
+	}
+	s.visitUnsettled(cursor, end, view, func(key []byte) { keys = append(keys, key) })
+	return keys, end % table.Cursors
+}
+
+// pageByRank returns a district's keys from a rank on. It must look at them all, so its pages are long.
+func (s *versions) pageByRank(district, from uint64, view *mvcc.View) (keys [][]byte, next uint64) {
+	type rankedKey struct {
+		rank uint64
+		key  []byte
+	}
+	var left []rankedKey
+	visit := func(key []byte) {
+		if rank := table.Rank(key); rank >= from {
+			left = append(left, rankedKey{rank, key})
+		}
+	}
+	end := district + table.DistrictCursors
+	s.store.Range(district, end, func(key []byte, _ mvcc.Record) { visit(key) })
+	s.visitUnsettled(district, end, view, visit)
+	slices.SortFunc(left, func(a, b rankedKey) int { return cmp.Compare(a.rank, b.rank) })
+	size := 0
+	for i, k := range left {
+		if size >= rankedPageBytes && k.rank != left[i-1].rank {
+			return keys, table.RankedPosition(district, k.rank)
+		}
+		keys, size = append(keys, bytes.Clone(k.key)), size+wireBytes(k.key, nil)
+	}
+	return keys, end % table.Cursors
+}
+
+// visitUnsettled visits the keys of the entries between two cursors, in memory or spilled.
+func (s *versions) visitUnsettled(from, end uint64, view *mvcc.View, visit func(key []byte)) {
+	first, last := table.FirstHash(from), table.FirstHash(end)-1 // the last end wraps to zero
+	if s.store.SpillMayShow(view) {
+		for _, key := range s.spilled.Keys(first, last) {
+			visit(key)
+		}
+	}
+	for e := range s.store.Unsettled() {
+		if first <= e.Hash && e.Hash <= last {
+			visit(e.Key)
+		}
+	}
+}
