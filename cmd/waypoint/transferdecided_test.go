@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,4 +55,27 @@ func TestMigrationAndBackupKeepDecidedValues(t *testing.T) {
 	writeFreshExport(t, file, `{"key":"cart","type":"hash","value":"not one"}`+"\n"+`{"exported":1}`)
 	wantFailure(t, "not the stored form", "import", "--overwrite", "--dir", second.Dir(), file)
 	check(c)
+}
+
+// Decisions are made in us-east, so one after another these would take minutes from eu-west.
+func TestOverwriteTakesManyDecidedRowsFromAfarAndTheLastRowWins(t *testing.T) {
+	t.Parallel()
+	const keys, twice = 4000, 10
+	cluster, file := devtest.Start(t, devtest.Options{Regions: 3, NoRace: true}), filepath.Join(t.TempDir(), "backup.jsonl")
+	var rows []byte
+	for i := range keys {
+		rows = fmt.Appendf(rows, `{"key":"fare:%d","value":"455"}`+"\n"+`{"key":"hold:%[1]d","type":"string","value":"ann"}`+"\n", i)
+		if i < twice {
+			rows = fmt.Appendf(rows, `{"key":"fare:%d","type":"string","value":"399"}`+"\n"+`{"key":"hold:%[1]d","value":"bob"}`+"\n", i)
+		}
+	}
+	writeFreshExport(t, file, fmt.Sprintf(`%s{"exported":%d}`, rows, 2*(keys+twice)))
+	wantOutput(t, " cached", "import", "--overwrite", "--dir", cluster.Dir(), "--region", "eu-west", file)
+	c := resptest.Dial(t, cluster.Node("us-east-1").Addr)
+	testutil.Eventually(t, "every row has arrived", func() bool { return c.Do("DBSIZE").Int == 2*keys })
+	for i := range twice {
+		testutil.Eventually(t, "the last rows have won", func() bool {
+			return resptest.Text(c.Do("MGET", fmt.Sprint("fare:", i), fmt.Sprint("hold:", i))) == "*[$399 $bob]"
+		})
+	}
 }

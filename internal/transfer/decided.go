@@ -20,6 +20,35 @@ func (l *Loader) putCommand(row *Row, options ...string) []string {
 	return l.withExpiry(append([]string{"PUT", row.Key, row.Type.String(), string(row.Value)}, options...), row)
 }
 
+// putAll stores rows whatever their keys have. A plain PUT would wait for the one before it, so these carry
+// a token. It covers the lane's earlier rows, which would otherwise replace a decision that had missed them.
+func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	reply, err := r.do(ctx, "WP.TOKEN")
+	if err != nil {
+		return err
+	}
+	token, _ := reply.ToString() // an empty one is refused
+	var commands [][]string
+	for _, row := range rows {
+		commands = append(commands, append([]string{"WP.DO", row.Key, token, "ID", "*", "PUT"}, l.putCommand(row)[2:]...))
+	}
+	replies, err := r.doAll(ctx, commands)
+	for i, reply := range replies {
+		results, err := reply.ToArray()
+		if err == nil && len(results) == 2 {
+			err = results[1].Error()
+		}
+		if err != nil {
+			return fmt.Errorf("PUT %.100q at %s: %w", rows[i].Key, r.addr(), err)
+		}
+	}
+	l.count(Totals{Cached: len(replies)})
+	return err
+}
+
 // putUnlessWritten stores the row that find gives, unless the key has a value or is written meanwhile.
 func (l *Loader) putUnlessWritten(ctx context.Context, r *region, key string, find rowFinder) error {
 	for giveUp := time.Now().Add(patience); ; r.moveOn() {

@@ -99,6 +99,7 @@ func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) error {
 func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) error {
 	return l.spread(ctx, thatFit(rows), func(ctx context.Context, r *region, batch []Row) error {
 		var commands [][]string
+		var decided []*Row
 		grouped := map[string]deletedRow{}
 		for _, row := range batch {
 			generation, err := l.generationOf(ctx, r, row.Group, false)
@@ -109,7 +110,7 @@ func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) erro
 			case l.expired(&row):
 			case row.Decided:
 				delete(grouped, row.Key)
-				commands = append(commands, l.putCommand(&row))
+				decided = append(decided, &row)
 			case keyspace.OfGroup([]byte(row.Key)) || generation == "" && keyspace.GenerationOf(row.Value) == nil:
 				delete(grouped, row.Key)
 				commands = append(commands, l.setCommand(&row, value))
@@ -119,11 +120,14 @@ func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) erro
 				commands = append(commands, []string{"WP.DEL", row.Key, "new", "ID", "*"})
 			}
 		}
+		if err := l.putAll(ctx, r, decided); err != nil {
+			return err
+		}
 		replies, err := r.doAll(ctx, commands)
 		if err == nil {
 			err = l.fillDeleted(ctx, r, slices.Collect(maps.Values(grouped)), replies)
 		}
-		l.count(Totals{Cached: len(replies), Expired: len(batch) - len(commands)})
+		l.count(Totals{Cached: len(replies), Expired: len(batch) - len(commands) - len(decided)})
 		return err
 	})
 }
