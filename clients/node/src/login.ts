@@ -15,6 +15,19 @@ const isData = (value: unknown): value is Data => typeof (value as Partial<Data>
 /** The cookie's expiry changes with every request. */
 const textOf = (data: unknown) => (isData(data) ? JSON.stringify({ ...data, cookie: undefined }) : undefined);
 
+/**
+ * Returns a call that puts back the length as it is now. `finished` is false while an end waits, so a second
+ * answer that goes by it may set its own length, for which the caller would wait for ever.
+ */
+function keepLength(response: ServerResponse): () => void {
+  const length = response.getHeader("content-length");
+  return () => {
+    if (Reflect.get(Object.getPrototypeOf(response) as object, "headersSent", response) || response.getHeader("content-length") === length) return;
+    if (length === undefined) response.removeHeader("content-length");
+    else response.setHeader("content-length", length);
+  };
+}
+
 /** Follows `request.session`. */
 export class Login {
   /** The last that was assigned. `destroy` takes it from the request without an assignment. */
@@ -133,6 +146,12 @@ export class Login {
     });
     around(response, "flushHeaders", (flush) => (begin(), this.#inTurn(flush)));
     around(response, "flush", (flush) => this.#inTurn(flush)); // compression adds it
-    around(response, "end", (end) => ((begun = endWaits = true), this.#inTurn(() => finish(end), response)));
+    around(response, "end", (end) => {
+      const first = !endWaits;
+      begun = endWaits = true;
+      const result = this.#inTurn(() => finish(end), response);
+      if (first) this.#waiting?.unshift(keepLength(response));
+      return result;
+    });
   }
 }

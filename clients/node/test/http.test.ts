@@ -478,18 +478,22 @@ for (const [how, [want, handle]] of Object.entries(logins)) {
   });
 }
 
-test("a second answer does not change the length of one that waits for a logout", { todo: "`finished` stays false" }, async (t) => {
-  const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
-  const url = await serve(t, (request, response) =>
-    layer(request, response, () => login(request, response, () => {
-      Reflect.get(request, "session").destroy();
-      for (const body of ["bye", "no such page"]) if (!response.finished) response.setHeader("content-length", body.length).end(body);
-    })),
-  );
-  const reply = await fetch(url);
-  assert.equal(reply.headers.get("content-length"), "3");
-  assert.equal(await reply.text(), "bye");
-});
+for (const length of ["3", null]) {
+  test(`a second answer does not change the length of one that waits for a logout, from ${length}`, async (t) => {
+    const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
+    const url = await serve(t, (request, response) =>
+      layer(request, response, () => login(request, response, () => {
+        Reflect.get(request, "session").destroy();
+        if (length) response.setHeader("content-length", length);
+        response.end("bye");
+        if (!response.finished) response.setHeader("content-length", 12).end("no such page");
+      })),
+    );
+    const reply = await fetch(url);
+    assert.equal(reply.headers.get("content-length"), length);
+    assert.equal(await reply.text(), "bye");
+  });
+}
 
 inSession("a response that is ended twice beside a login has its token", async (t) => {
   const login = expressSession({ secret: "s", resave: false, saveUninitialized: false });
