@@ -1,0 +1,42 @@
+package membership
+
+import (
+	"bufio"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+// The client has its default settings, so it knows only the nodes in the slots that it last read.
+func TestRedisPyOutlivesEveryNodeThatItKnew(t *testing.T) {
+	python, r := devtest.InstallPython(t), start(t, 3)
+	cmd := python.Command("testdata/cluster_client.py", r.Node("us-east-1").Addr)
+	cmd.Stderr = t.Output()
+	in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
+	r.must(cmd.Start())
+	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	// The client's answer names the nodes that it knows.
+	works := func(when, unlike string) (answer string) {
+		t.Helper()
+		testutil.Eventually(t, "redis-py works "+when, func() bool {
+			if _, err := fmt.Fprintln(in); err != nil || !lines.Scan() {
+				t.Fatalf("redis-py gave up %s", when)
+			}
+			answer = lines.Text()
+			return strings.HasPrefix(answer, "ok") && answer != unlike
+		})
+		return answer
+	}
+	first := works("at first", "")
+	old := []string{"us-east-1", "us-east-2", "us-east-3"}
+	r.run(append([]string{"add"}, r.serve(home, 4, 6)...)...)
+	r.run(append([]string{"drain"}, old...)...)
+	works("with the new nodes", first)
+	for _, name := range old {
+		r.Fault("kill " + name)
+	}
+	works("once the drained nodes have stopped", first)
+}
