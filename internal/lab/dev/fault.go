@@ -166,11 +166,17 @@ func revive(ctx context.Context, m *member) error {
 		if crash != nil {
 			return crash
 		}
-		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", node.Addr); err == nil {
-			return conn.Close()
+		// The clients' port is open for a moment as the node claims it, which is before it opens the others.
+		if accepts(ctx, node.HTTP) && accepts(ctx, node.Addr) {
+			break
 		}
 	}
 	return nil
+}
+
+func accepts(ctx context.Context, addr string) bool {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	return err == nil && conn.Close() == nil
 }
 
 func send(signal syscall.Signal, want clusterfile.State) step {
