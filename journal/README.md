@@ -281,6 +281,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
 | [final-check](final-check.md) | independent checks of the promises | current |
 | [checks-after-the-last-fix](checks-after-the-last-fix.md) | the record, sweeps, upgrades and soak on the last code | current |
+| [checks-put-back](checks-put-back.md) | four loosened checks, planned restarts in the simulator, and its speed | current |
 | [memory-in-the-soak](memory-in-the-soak.md) | the soak's memory follows its rate; six needless refusals traced | current |
 | [a-story-that-bound-a-stranger](a-story-that-bound-a-stranger.md) | tests that held one session to what another had done | fixed |
 | [tests-on-starved-cores](tests-on-starved-cores.md) | checks that needed a quick machine | fixed, but for one untraced failure |

@@ -35,10 +35,34 @@ Stored changes have no target, and are judged as before. So replicas that replay
 
 A fill whose TTL was changed takes about 45 more bytes, until its key is next changed a minute or more later.
 
-A replica may have freed the winning twin as expired before an extension arrives. It then takes the value from the change. If it has merged that change with a third fill first, the value is gone, and the key stays a miss there until it is loaded again. The tests of the merge allow that one difference.
+## A row that nobody has
+
+A replica may have freed the winning twin before an extension arrives. It then takes the row from the change. If the change has another row, or has lost its own to a third record, the key stays a miss there, though a replica that got the change in time shows the row. So in this one case the order of a join matters.
+
+No design avoids that miss, if it frees the values that it cannot show while regions are cut off. Take two regions behind a cut:
+
+1. Both load the key. B's miss has seen a delete, and A's has not. B's fill has the higher version.
+2. A extends the TTL of its fill.
+3. The delete reaches A, by a third region, and cancels that fill. A frees the row, and in time drops its log.
+4. B's fill expires. B frees the row, and drops its log.
+5. The cut heals.
+
+Now no machine has the row, so every design gives a miss. Had the cut healed before step 4, B would have had the row and its extension. To make the two orders agree, a design must take one of these:
+
+| option | verdict |
+| --- | --- |
+| Give a miss in both: an extension never reaches a twin, or cancels it | The rare miss becomes a certain one. That is the first bug above. |
+| Keep cancelled or expired rows until every region has been heard | In a partition, neither a delete nor a TTL would free a row's memory. |
+| Let a freed twin's tombstone beat the change | The tests of the join would pass, but each replica frees for itself. So they would still differ, and after every late extension. |
+
+We took none. The replicas agree on the version and on all of the key's past, so the next load ends the difference. Until then the miss beats the row wherever a copy brings the two together, even if it began as an eviction.
+
+At first the tests of the join excused any twin that had been freed, and then compared only versions. Now `rowMayBeGone` also requires that the change can have lost the row, and the pasts must be equal to the byte. It applies to 706 of 300,000 random stories. `TestATwinStaysAMissOnceNoRecordHasItsRowAndIsThenLoadedAgain` plays the steps above in each order.
+
+Those 300,000 stories found a wrong answer too, in seven. A shortcut in lookups passed over a lone tombstone that had merged a change which found nothing. So the value that the change had ended was shown until that entry settled. `TestAnUnsettledTombstoneThatHasMergedAChangeEndsAHigherValue` fails without the fix. Four more stories fail since they give two writes one dot, which no log does.
 
 ## Tests
 
 `TestAFillFromAnotherRegionDoesNotUndoAChangeOfTTL` and `TestAnExpireOfAnAbsentKeyCancelsNoFillWhereValuesWereEvicted` fail without the rule, alone and in an atomic write. The tests of the merge's law now draw both kinds of target.
 
-The oracle at first took a twin's new deadline for a wrong one (seed 32001561 of `-scopes`). It now allows that if the fill's miss came before the change had ended. Seed 33015619 at 94eb96b2 still fails with "wrong deadline". Its fills are twins too. The second one's miss was made 12 ms after the `PERSIST` had ended, but at a cut of 786805, which is before the first fill's stamp of 794763. So the rule applies, and the oracle's test by real time is too narrow. It should compare those stamps.
+The oracle at first took a twin's new deadline for a wrong one (seed 32001561 of `-scopes`). It then allowed that if the fill's miss came before the change had ended. But in seed 33015619 the miss was made 12 ms later, at a replica that lagged. Now a fill may take a change only if its miss's cut did not cover the changed fill's stamp. With a flaw that gives the change to every later fill, 11 of 775 schedules fail, under either oracle.
