@@ -41,9 +41,9 @@ A replica may have freed the winning twin before an extension arrives. It then t
 
 No design avoids that miss, if it frees the values that it cannot show while regions are cut off. Take two regions behind a cut:
 
-1. Both load the key. B's miss has seen a delete, and A's has not. B's fill has the higher version.
+1. Both find the same tombstone, and load the key. B's miss has also seen a third region's write that lost to that tombstone, and A's has not. B's fill has the higher version.
 2. A extends the TTL of its fill.
-3. The delete reaches A, by a third region, and cancels that fill. A frees the row, and in time drops its log.
+3. That write reaches A, and cancels A's fill. A frees the row, and in time drops its log.
 4. B's fill expires. B frees the row, and drops its log.
 5. The cut heals.
 
