@@ -69,7 +69,7 @@ func (g *Gateway) Expire() {
 	for _, op := range g.ops {
 		switch {
 		case op == nil:
-		case g.env.Mono >= op.deadline && !g.isOnItsWay(op):
+		case g.env.Mono >= op.deadline && !g.isOnItsWay(op) && !g.mayYetBeConfirmed(op):
 			for i := range op.parts {
 				g.noteOutage(op, &op.parts[i])
 			}
@@ -113,6 +113,22 @@ func (g *Gateway) isOnItsWay(op *Op) bool {
 	}
 	return !slices.ContainsFunc(op.parts, func(p part) bool {
 		return !p.done && (p.to == nil || p.exhausted || p.waitEnds != 0 && g.env.Mono >= p.waitEnds)
+	})
+}
+
+// mayYetBeConfirmed reports whether a write that is past its deadline is with a group that is
+// only late: two of its replicas have yet to count as out. No time is promised for a write, and
+// its client would only send it to the same group again.
+//
+// One without an ID gets no such time, since it holds up the plain commands behind it.
+func (g *Gateway) mayYetBeConfirmed(op *Op) bool {
+	if !op.started || !op.is(writes) || op.request.Verb != wire.Write || op.ID == (stamp.Version{}) ||
+		g.env.Mono >= op.deadline+nodeview.Silence || g.waiting >= crowdInVain {
+		return false
+	}
+	heard := func(to *peer) bool { return g.env.Mono-to.heardAt < nodeview.Silence }
+	return !slices.ContainsFunc(op.parts, func(p part) bool {
+		return !p.done && (p.out == 0 || p.isFar() || !g.hasQuorum(p, heard))
 	})
 }
 
