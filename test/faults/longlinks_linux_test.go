@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"net/netip"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -64,7 +63,6 @@ func (d *distant) addHosts(side, generation int) (nodes []node) {
 		command(d.t, "ip link set wan netns "+namespace)
 		command(d.t, fmt.Sprintf("ip -n %s link set wan mtu %d txqueuelen 10000 up", namespace, netem.MTU))
 		command(d.t, route)
-		d.must(exec.Command("ip", "netns", "exec", namespace, "sh", "-c", "echo 2 >/proc/sys/net/ipv4/tcp_timestamps").Run())
 		nodes = append(nodes, d.nodeAt(host, distantRegions[side], zone))
 	}
 	return nodes

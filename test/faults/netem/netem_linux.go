@@ -81,7 +81,7 @@ func New(path Path) *Network {
 func (n *Network) SetCut(cut bool) { n.cut.Store(cut) }
 
 // AddHost makes a TUN device for the host with this IPv4 address. The caller moves
-// it to the host's namespace, routes through it, and sets net.ipv4.tcp_timestamps to 2 there.
+// it to the host's namespace, and routes through it.
 func (n *Network) AddHost(site, device string, addr netip.Addr) error {
 	request, err := unix.NewIfreq(device)
 	if err != nil {
@@ -125,6 +125,14 @@ type pipe struct {
 	*bottleneck
 }
 
+// bottleneck is a link at which packets queue, for buffer at most.
+type bottleneck struct {
+	buffer time.Duration
+	mu     sync.Mutex
+	// freeAt is when the last packet will have left.
+	freeAt time.Time
+}
+
 // forward takes what one host sends, until its device is closed.
 func (n *Network) forward(from *os.File, shared *bottleneck) {
 	pipes := map[netip.Addr]*pipe{}
@@ -152,7 +160,7 @@ func (n *Network) forward(from *os.File, shared *bottleneck) {
 		}
 		switch way := pipes[to]; {
 		case way == nil:
-		case way.admit(p, n.path, systemClock):
+		case way.admit(p, n.path):
 			way.travelling <- p
 			p = packets.Get().(*packet)
 		default:
@@ -186,4 +194,18 @@ func (n *Network) newPipe(to netip.Addr, shared *bottleneck) *pipe {
 		}
 	})
 	return way
+}
+
+// admit sets when p arrives, unless the buffer is full.
+func (b *bottleneck) admit(p *packet, path Path) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	wait := max(b.freeAt.Sub(now), 0)
+	if wait > b.buffer {
+		return false
+	}
+	b.freeAt = now.Add(wait + time.Duration(float64(8*p.size)/path.BitsPerSecond*float64(time.Second)))
+	p.due = b.freeAt.Add(path.RTT / 2)
+	return true
 }
