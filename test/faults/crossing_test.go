@@ -94,6 +94,9 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 // See journal/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 	const cuts = 12
+	// A wait before each cut would favour the seconds that come first.
+	awaitCalm(t, stolenShare)
+	t.Setenv(calmBudgetVariable, "")
 	connections := [2]string{"their own", "a shared"}
 	var ratios [2][]float64
 	for cut := range cuts {
