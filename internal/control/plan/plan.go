@@ -43,6 +43,10 @@ type Replicas struct {
 	Refounding []keyspace.Shard `json:"refounding,omitempty"`
 	// Unwitnessed lists those of them that wait for witnesses, and would go on at that word.
 	Unwitnessed []keyspace.Shard `json:"unwitnessed,omitempty"`
+	// Alone lists those of them that have whole disks, and hear no peer.
+	Alone []keyspace.Shard `json:"alone,omitempty"`
+	// Awaited has, for a shard whose disks may be old, the holders that may have later writes.
+	Awaited map[keyspace.Shard][]topology.NodeID `json:"awaited,omitempty"`
 	// UsedBytes is the memory that they take, and MaxBytes the most that more
 	// replicas may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`
@@ -60,6 +64,7 @@ func Describe(replicas []replica.Status) Replicas {
 	r := Replicas{
 		Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{},
 		Unheard: map[keyspace.Shard]uint8{}, Partly: map[keyspace.Shard]Part{},
+		Awaited: map[keyspace.Shard][]topology.NodeID{},
 	}
 	for _, held := range replicas {
 		switch {
@@ -78,6 +83,12 @@ func Describe(replicas []replica.Status) Replicas {
 		}
 		if held.State == replica.AwaitsWitnesses {
 			r.Unwitnessed = append(r.Unwitnessed, held.Shard)
+		}
+		if len(held.Awaits.Nodes) > 0 {
+			r.Awaited[held.Shard] = held.Awaits.Nodes
+		}
+		if held.Alone {
+			r.Alone = append(r.Alone, held.Shard)
 		}
 		if held.Refounding {
 			r.Refounding = append(r.Refounding, held.Shard)
@@ -228,6 +239,13 @@ func (ns Nodes) Copies(shard int, g topology.Group) int {
 		served[i] = ns.served(shard, place.Holder) | ns.served(shard, place.Next)
 	}
 	return topology.Copies(served)
+}
+
+// awaits reports whether a group has yet to hear from a holder that may have the only copy of some writes.
+func (ns Nodes) awaits(shard int, g topology.Group, id topology.NodeID) bool {
+	return slices.ContainsFunc(g[:], func(place topology.Replica) bool {
+		return slices.Contains(ns.byID[place.Holder.Node].Awaited[keyspace.Shard(shard)], id)
+	})
 }
 
 // Parted reports whether some replica of a group is served by a node that does not hear

@@ -20,13 +20,21 @@ func Down(groups []topology.Group, nodes Nodes) (shards []int) {
 }
 
 // Stricken returns those that are Down, unless they only wait for witnesses. Such a group has
-// its disks, and starts from them at the operator's word with no change of holders.
+// its disks, and starts from them at the operator's word with no change of holders. So may two
+// whole replicas that do not hear each other just now, as after a start or a stall.
 func Stricken(groups []topology.Group, nodes Nodes) []int {
 	return slices.DeleteFunc(Down(groups, nodes), func(shard int) bool {
-		return slices.ContainsFunc(groups[shard][:], func(s topology.Replica) bool {
-			holder := nodes.byID[s.Holder.Node]
-			return holder.Health == Alive && slices.Contains(holder.Unwitnessed, keyspace.Shard(shard))
-		})
+		alone := 0
+		for _, place := range groups[shard] {
+			switch holder := nodes.byID[place.Holder.Node]; {
+			case holder.Health != Alive:
+			case slices.Contains(holder.Unwitnessed, keyspace.Shard(shard)):
+				return true
+			case slices.Contains(holder.Alone, keyspace.Shard(shard)):
+				alone++
+			}
+		}
+		return alone >= topology.Replicas-1
 	})
 }
 

@@ -151,8 +151,12 @@ func (m *mover) othersServe(shard, i int) bool {
 }
 
 // advance starts to move a replica to the first of some nodes that can take it now.
+// Only an operator gives up a replica that its group awaits, by draining its node.
 func (m *mover) advance(shard, i int, to []topology.NodeID) bool {
 	g := m.groups[shard]
+	if holder := g[i].Holder.Node; m.awaits(shard, g, holder) && !m.byID[holder].Draining {
+		return false
+	}
 	for _, id := range to {
 		if m.byID[id].open() && m.copying[id] < CopiesPerNode && m.joins(id, g, i) && m.HasRoom(id, g, m.copying[id]+1) {
 			m.start(shard, i, id)

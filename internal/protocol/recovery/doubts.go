@@ -44,6 +44,7 @@ func (d *Doubts) Merge(more *wire.Doubts) {
 	d.Unwitnessed = d.Unwitnessed.Union(more.Unwitnessed...)
 	d.Known, d.Restarted = Earliest(d.Known, more.Known), Earliest(d.Restarted, more.Restarted)
 	d.Provisional, d.Copied, d.Unasked = d.Provisional || more.Provisional, d.Copied || more.Copied, d.Unasked || more.Unasked
+	d.Unproved = d.Unproved || more.Unproved
 }
 
 // NoteCopied says that the journal which was replayed is a copy. The replica remembers

@@ -26,6 +26,9 @@ type history struct {
 	wokeAt, attended stamp.Time
 	// end is set while the replica is inactive; see noteEnd.
 	end wire.End
+	// heldThrough is the watermark with which the replica stood aside, for as long as it has
+	// those writes. The copies that a founder gathers may raise its own over a lost history.
+	heldThrough stamp.Time
 	// stagedUntil covers the stamps that recoverStaged may have given, in this run or
 	// the last. They lead the clock, so the replica waits before readers take them on.
 	stagedUntil stamp.Time

@@ -260,6 +260,7 @@ type inquiryUses struct {
 
 type refoundingUses struct {
 	*holdings
+	history  *history
 	takeover *brokenTakeover
 	journal  *journal
 	group    *group
@@ -385,7 +386,7 @@ func (s *Replica) joinParts() {
 		group: &s.group, joining: &s.joining,
 	}
 	s.refounding.refoundingUses = refoundingUses{
-		holdings: h, takeover: &s.takeover, journal: &s.journal, group: &s.group, copying: &s.copying,
+		holdings: h, history: &s.history, takeover: &s.takeover, journal: &s.journal, group: &s.group, copying: &s.copying,
 		audit: &s.audit, inquiry: &s.inquiry, replica: s,
 	}
 	s.replaying.replayingUses = replayingUses{

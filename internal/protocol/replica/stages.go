@@ -15,7 +15,7 @@ func (s *Replica) forget() {
 	s.replaying.forget()
 	s.intake.forget()
 	s.gate.Forget()
-	s.takeover = brokenTakeover{}
+	s.takeover, s.history.heldThrough = brokenTakeover{}, 0
 	s.spilled.Clear()
 	s.spilled = spill.New(s.env.Scratch, &s.env.buffers)
 	s.salvaging.forget()
@@ -61,6 +61,7 @@ func (s *Replica) standAside() {
 	s.journal.noteEnd()
 	// Its peers may have shown what it had sent them, and then lost that to a restore or with their power.
 	if s.id.Complete {
+		s.history.heldThrough = s.watermark[s.home]
 		closed := max(s.env.Now, s.journal.ceiling)
 		if s.local().forked { // its last stamp tells how much of the earlier history it has
 			closed = max(s.closed, s.watermark[s.home])
@@ -97,7 +98,7 @@ func (s *Replica) activate(closed stamp.Time) {
 	s.audit.dating, s.takeover = dating{}, brokenTakeover{}
 	s.phase, s.id.Complete, s.id.Survivor = wire.Active, true, false
 	s.copying.stop()
-	s.copying.unfinished, s.history.end, s.history.unproved = 0, wire.End{}, false
+	s.copying.unfinished, s.history.end, s.history.unproved, s.history.heldThrough = 0, wire.End{}, false, 0
 	s.joining.begin(0, wire.Mark{})
 	for r := range s.origins {
 		s.origins[r].inboundStream = inboundStream{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}

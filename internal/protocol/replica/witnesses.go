@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
 // A group that cannot prove its history waits for its witnesses.
@@ -12,6 +13,10 @@ import (
 // left them hold all of the group's history. Any other disk may be a snapshot, after which the
 // group went on. Only the third replica or another region could tell, so the group asks them
 // before it serves. No timer ends that wait. An operator's recovery does.
+//
+// That lets the group serve, and gives nothing up. The third replica may have the only copy of
+// later writes, and a newcomer in its place would pass the audit for it. So the group goes on
+// naming it, and the planner leaves it its place until it has been heard, or is drained.
 
 // Witnesses are those whom a group has yet to hear from.
 type Witnesses struct {
@@ -44,6 +49,26 @@ func (s *refounding) awaitsWitnesses() bool {
 	}
 	s.verdict = AwaitsWitnesses
 	return true
+}
+
+// awaitedPeers returns those that may hold more than the disks from which the group serves.
+func (s *audit) awaitedPeers() (nodes []topology.NodeID) {
+	d := &s.gate.Doubts
+	if s.phase != wire.Active || !d.Auditing() || !d.Unproved {
+		return nil
+	}
+	for node := range s.otherReplicas {
+		if node.Region() == s.home && !slices.Contains(d.Passed, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// alone reports whether the replica is complete, and neither peer has answered lately.
+func (s *inquiry) alone() bool {
+	others := s.others()
+	return s.id.Complete && s.heard(others[0]) == nil && s.heard(others[1]) == nil
 }
 
 // silentHolders returns the peers that have not answered lately. A node that is only
