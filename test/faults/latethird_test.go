@@ -21,7 +21,7 @@ func TestAThirdReplicaThatIsLateForARestore(t *testing.T) {
 			old.mustWrite(history.Set, fares...)
 			backedUp := old.on(pair...).mustRead(fares...)
 			r.outlast(pair)
-			r.each("kill", nodes[1:]) // the spare would see the pair outrun its backups
+			r.each("kill", slices.Concat(spare, pair)) // the spare would see the pair outrun its backups
 			restore := r.backUp(pair)
 			r.each("restart", pair)
 			old.mustWrite(history.Set, fares...)
@@ -38,9 +38,10 @@ func TestAThirdReplicaThatIsLateForARestore(t *testing.T) {
 			held := young.mustRead(holds...)
 
 			time.Sleep(10 * time.Second)
-			if status, _ := r.output("status", "--addr", pair[0].HTTP); !strings.Contains(status, "does not rebuild the replicas of "+third[0].Name) {
-				t.Errorf("status does not name the absent node:\n%s", status)
-			}
+			r.eventually("status names the absent node", func() bool {
+				status, _ := r.output("status", "--addr", pair[0].HTTP)
+				return strings.Contains(status, "does not rebuild the replicas of "+third[0].Name)
+			})
 			if fate == "returns" {
 				r.refusedEverywhere(old, fares, pair)
 				r.each("restart", third)

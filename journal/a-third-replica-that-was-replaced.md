@@ -1,0 +1,53 @@
+# A third replica that was replaced before it was heard
+
+`TestNodeRestoredFromBackup` failed on a starved machine. Two zones served from old disks at the operator's word. The third zone came back about 25 s after it had stopped, and some of the writes that only it held never showed.
+
+## Cause
+
+A group that starts from its disks [audits](backups.md) whoever holds its other replicas. After `dead-after`, the planner gave the absent replica to a newcomer. That copied the old disks and passed the audit, and the real witness dropped its replica when it returned.
+
+We first guessed that this happened while the zone was away. The log shows that it happened as the zone came back. With four of twelve nodes silent, rebuilding waits ten times as long. Once two had returned, the other two had been silent for too long at once. Starting them 2.5 s apart failed 1 of 2 runs: half of the shards showed the replaced fares, and status reported no loss for those.
+
+It was also a stale read. The returning node spreads the times at which it served, and those explain the outage that had given the lost history's tokens away. In the simulator, the session that had replaced a fare read the old one in 9 of 12 timings.
+
+## What the operator gave up
+
+Nothing. For a group that only waits, `recover --accept-loss` leaves the holders alone, and the manual promises that replaced values show only until a node that knows better answers. A timer then gave up the values.
+
+## Rule
+
+A replica that may hold what its group lacks keeps its place until it has been heard, or an operator drains its node. A group notes in its doubts that it resumed from an unproved disk. That is one more bit among flags that journals already have, so it outlasts a restart. Replicas report the peers that their audit has yet to pass, and the planner moves none of those.
+
+| option | verdict |
+| --- | --- |
+| Keep the longer patience until a whole zone is back. | It would mend the test, and not a node that is late alone. |
+| Keep the place during every audit. | Two nodes that were only killed have every write, and their dead peer would never be rebuilt. |
+| Record the witnesses in the map, at the recovery. | A restored Raft group's map [can give way](recovering-under-a-restored-map.md) to the lost history's. |
+| Rebuild, and have the former holder keep its copy for the audit. | It would need a fourth source for refounding, and no tombstone could be purged until a drain anyway. |
+| **Keep the place while the disks are unproved.** | Chosen. The others were not built. |
+
+The price is one more command when the third node is really gone. Until then its groups have two replicas. `recover` and `status` both say so.
+
+## Two more ways to lose the same writes
+
+- **A pair that misses each other for 300 ms** stops saying that it awaits witnesses. A recovery at that moment took the group for destroyed, and gave the third place away outright. We found this by reading, and showed it in the simulator. Two whole replicas that hear nobody now count as waiting.
+- **The third replica may be the founder.** It dated the end of the earlier history by the copies that it gathered, and left out its own. With both peers restored, its own writes then looked like dependents of lost ones, and every shard dropped its older values. The new test on real processes showed that in 4 of 4 runs. A replica now remembers its watermark as it stands aside.
+
+With both peers restored, a shard still drops its older values if the third was killed within milliseconds of a write. Its journal's watermark then ends before times that other writes depend on, and the pair may have committed more. That was 7 of 12 shards in one run. Status reports it, and sessions get misses or `LOST`.
+
+## Tests
+
+`TestAThirdReplicaThatIsLateForARestore` uses real processes, and `keptplace_test.go` has the simulator's stories with the real planner. The test that first failed is unchanged, and passed 4 of 4 runs with its nodes 2.5 s apart.
+
+| flaw | timings that failed |
+| --- | --- |
+| An awaited replica is moved. | 12 of 12 |
+| Proved disks keep the place too. | 3 of 3 |
+| A pair that is out of touch counts as destroyed. | 3 of 3 |
+| The founder leaves out its own watermark. | 3 of 3 |
+
+## Open
+
+A drain gives up the witness, and so does a move that the map had ordered before the restore. If disks were put back without `--restored`, the group then knows of no lost history. Should the node start again with its old directory, its times can still explain the outage, and that history's sessions can read replaced values.
+
+Counting every such drain as a fork would close that. But after an ordinary reboot with one machine dead, a busy shard would then drop all its values. It was not built.
