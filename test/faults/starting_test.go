@@ -1,12 +1,15 @@
 package faults
 
 import (
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -38,14 +41,28 @@ func TestRestartedNodeServesItsFirstConnection(t *testing.T) {
 	}
 }
 
+// reserveHeap spares the test's process collections, and page faults for about so many bytes, until
+// the test ends. It stands for thousands of clients' machines, which would not all stop together.
+// The test must not be parallel.
+func reserveHeap(t *testing.T, bytes int) {
+	percent := debug.SetGCPercent(-1)
+	t.Cleanup(func() {
+		debug.SetGCPercent(percent)
+		debug.FreeOSMemory()
+	})
+	sysio.Populate(make([]byte, bytes))
+	runtime.GC()
+}
+
 // Each session's time runs from its connect to the reply of its one read.
 func TestThousandsConnectToANewProcess(t *testing.T) {
 	const sessions, over = 4500, 300 * time.Millisecond
 	r := start(t, 1, 6)
 	target := r.file.Nodes[4]
 	token := r.say(r.connect(r.file.Nodes[0]), "WP.SET fare 399 new ID *")[1:]
-	// This process must not stand still for its own table of descriptors.
+	// This process must not stand still for its own table of descriptors, or its own heap.
 	r.must(socket.ReserveDescriptors(2 * sessions))
+	reserveHeap(t, 256<<20)
 	for range 3 {
 		r.fault("restart", target.Name)
 		var wg sync.WaitGroup
