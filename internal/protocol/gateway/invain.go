@@ -8,9 +8,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// inVainLasts bounds the use of an InVain, should the next tick be late.
-const inVainLasts = 25 * ms
-
 // InVain is what a Gateway knew, at one tick, of the calls that it would refuse to a crowd. It never
 // changes, so any goroutine may use it to refuse those calls without a visit to the Gateway.
 type InVain struct {

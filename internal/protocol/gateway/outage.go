@@ -92,6 +92,15 @@ func (g *Gateway) isCertain(p part) bool {
 // takesTrials reports whether the first trial could still be answered. Calls that come meanwhile are trials too.
 func (o *outage) takesTrials(now stamp.Time) bool { return now-o.trialAt <= calmTrip }
 
+// ticksBetweenLooks returns how often Tick looks at each Op that waits. Thousands may wait for
+// a group that is down, and looking at them all would take most of a heartbeat.
+func (g *Gateway) ticksBetweenLooks() int {
+	if g.waiting < crowdInVain || len(g.outages) == 0 {
+		return 1
+	}
+	return int(max(lookAtCrowdEvery/g.env.Tuning.Heartbeat, 1))
+}
+
 // lacksQuorum reports whether the node is in touch with under two replicas of a part's shard.
 func (g *Gateway) lacksQuorum(p part) bool {
 	return !p.isFar() && !g.hasQuorum(p, func(to *peer) bool { return !to.silent })

@@ -61,6 +61,10 @@ const (
 	// outageLasts is how long calls to a group that is down are refused at once. It lets the
 	// next trial calls fail before then.
 	outageLasts = 3 * nodeview.ReadWait
+	// inVainLasts bounds the use of an InVain, should the next tick be late.
+	inVainLasts = 25 * ms
+	// lookAtCrowdEvery is how late a hedge may be while a crowd waits for such a group.
+	lookAtCrowdEvery = 16 * ms
 )
 
 // Hedges, and the choice of replicas.
