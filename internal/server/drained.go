@@ -55,6 +55,6 @@ func (r *routing) outdated(m *topology.Map, self topology.NodeID, key []byte) bo
 
 // mustReadSlots reports whether a command gets errDrained. A transaction that has begun may end.
 func (c *plainSession) mustReadSlots(cmd *command, args [][]byte) bool {
-	return cmd.lastKey != 0 && c.multi == nil && c.watched == nil && !strings.HasPrefix(cmd.name, "wp.") &&
+	return cmd.lastKey != 0 && cmd.flags&unsupported == 0 && c.multi == nil && c.watched == nil && !strings.HasPrefix(cmd.name, "wp.") &&
 		c.routing.outdated(c.host.Map(), c.host.ID(), args[1])
 }

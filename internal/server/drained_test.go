@@ -38,3 +38,12 @@ func TestADrainedNodeRefusesOnlyClientsThatGoBySlots(t *testing.T) {
 		}
 	}
 }
+
+// This connection has no node, so it panics if it looks at the slots.
+func TestCommandsThatMayLackAKeyOrANodeAreNotJudgedBySlots(t *testing.T) {
+	for name, cmd := range commands {
+		if (cmd.takes(1) || cmd.flags&noNode != 0) && new(plainSession).mustReadSlots(cmd, [][]byte{[]byte(name)}) {
+			t.Errorf("%s is refused", name)
+		}
+	}
+}
