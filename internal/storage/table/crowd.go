@@ -62,10 +62,16 @@ func (t *Table) Locate(hash uint64, key []byte) uint64 {
 
 // locateInCrowds is apart so that Locate is inlined.
 func (t *Table) locateInCrowds(hash uint64, key []byte) uint64 {
-	if own := tagOf(hash); t.index.segment(own).closed() {
-		if _, _, b := t.find(own, key); b == nil {
-			return t.index.displacement.secondHash(hash, key)
+	if t.index.segment(tagOf(hash)).closed() {
+		// The second hash comes first, since a thousand keys may lie at the other.
+		if second := t.index.displacement.secondHash(hash, key); t.liesAt(second, key) || !t.liesAt(hash, key) {
+			return second
 		}
 	}
 	return hash
+}
+
+func (t *Table) liesAt(hash uint64, key []byte) bool {
+	_, _, b := t.find(tagOf(hash), key)
+	return b != nil
 }
