@@ -98,6 +98,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [go-client-silence](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
 | [own-region](own-region.md) | which servers may answer a read with no token | current |
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
+| [redis-py-and-drained-nodes](redis-py-and-drained-nodes.md) | making redis-py read the slots again | current |
 | [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current, but [an ID that may have landed stays](unseen-suspensions.md) |
 | [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | replaced in part by [streams-by-marks](streams-by-marks.md) |
 | [cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
@@ -236,6 +237,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [gate-for-busy-machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
 | [a-sudden-peak](a-sudden-peak.md) | a collapse that the gate cannot see; the lobby, the budget for resends, and when to leave a relay | open |
 | [crowds-and-crafted-input](crowds-and-crafted-input.md) | clients that could harm a node | current |
+| [displacing-crafted-keys](displacing-crafted-keys.md) | a secret hash for keys that were made to collide | current |
 
 ### Measurements
 

@@ -17,3 +17,5 @@
 A further such test hung the caller with a guard on the deprecated `finished`. Node.js's own `write` and `end` go by that field, so it is left alone, and that case of the test is expected to fail.
 
 We tried dropping changes of headers while the end waits, which ended the hang. The next such test found that it also dropped the middleware's own, after `res.json(x).end()`, and the browser then read stale, 20 times of 20. That was worse, and was undone. "A response that is ended twice beside a login has its token" guards against it.
+
+Only the length makes the caller hang. So a waiting end now notes `Content-Length`, and puts it back before it goes on. The second answer's other headers, and `finished` itself, are left alone. "A second answer does not change the length of one that waits for a logout" is now an ordinary test.

@@ -113,6 +113,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-fresh-import-over-evicted-values](a-fresh-import-over-evicted-values.md) | the same, by an import with no flag | fixed |
 | [an-import-beside-a-parted-scope](an-import-beside-a-parted-scope.md) | expired keys that came back | fixed |
 | [an-export-through-a-stalling-node](an-export-through-a-stalling-node.md) | evicted keys left out, and silent HTTP ports | fixed by [one-token-for-an-export](one-token-for-an-export.md) |
+| [an-overwrite-that-crawled](an-overwrite-that-crawled.md) | decided rows that were imported one by one | fixed |
 
 ## Clients and middleware
 
@@ -181,7 +182,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-gateways-token-grew](a-gateways-token-grew.md) | remnants that nothing removed | fixed in part |
 | [replies-with-no-room](replies-with-no-room.md) | gogofaster's messages | replaced by [streams-by-marks](streams-by-marks.md) |
 | [a-stamp-by-the-slowest-clock](a-stamp-by-the-slowest-clock.md) | messages in a process with two clusters | replaced by [servers-stamp-messages](servers-stamp-messages.md) |
-| [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed, but for `finished` |
+| [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed |
 | [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed in part |
 | [a-length-that-gzip-dropped](a-length-that-gzip-dropped.md) | a short body that looked whole on a Unix socket | fixed |
 | [a-generator-took-its-callers-session](a-generator-took-its-callers-session.md) | a nested `with` in a Python generator | replaced by [python-never-guesses](python-never-guesses.md) |

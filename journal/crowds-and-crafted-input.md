@@ -52,7 +52,7 @@ The refusal then shut out other users: an independent test of the known issues, 
 | a quota for the text up to the first colon | Tenants under `tenant:` would share one. |
 | **a quota for each stem, at the longest length that has at most 64 kinds** | Chosen. |
 
-A writer cannot vary its grant's prefix, so the length never falls below that of its shortest grant, up to 64 bytes. Keys that differ from its own by then are taken (`TestACrowdShutsOutOnlyItsOwnKind`). A crowd can now grow by 32,768 more, and only writes into it pay for the counting. **Still open:** a writer can shut out keys under its own prefixes, which matters where an application's users choose keys. And over 16,384 unsettled writes with alike hashes shut out any such key until they settle.
+A writer cannot vary its grant's prefix, so the length never falls below that of its shortest grant, up to 64 bytes. Keys that differ from its own by then are taken (`TestACrowdShutsOutOnlyItsOwnKind`). A crowd can now grow by 32,768 more, and only writes into it pay for the counting. **That left two holes,** so [displacing](displacing-crafted-keys.md) has replaced the quotas: a writer can shut out keys under its own prefixes, which matters where an application's users choose keys. And over 16,384 unsettled writes with alike hashes shut out any such key until they settle.
 
 The index of unsettled entries took its slot from the hash's low bits, which crafted keys could also share. It never leaves the process, so it has a secret multiplier.
 

@@ -44,3 +44,28 @@ It also closed [a hole after restores](asking-before-hiding.md#which-restores-ca
 ## Since
 
 Writes now [wait for the floor](failing-over-from-a-scopes-region.md), the third option above, since the last 2 ms could also lose an acknowledged write. Reads still go by their own shard, so a hop that begins with a read can be stranded, [until the cut is noticed](far-callers-that-could-write-nothing.md). Holding those for the cut would take up to half of a read's 100 ms on idle machines, and all of it on busy ones, so it would refuse reads with no partition. `openregions_test.go` shows that, and the refusal of writes that follow a region with a group down. Such a write could not be shown.
+
+## An older view for visitors
+
+A read strands its session by giving it a time of the west that the east lacks. So we tried a rule with no wait: a read whose past is beyond the floor looks only as far as the horizon, which is 48 to 72 ms older.
+
+The simulator played the worst case, in which one shard's stream outlasts the other's, at 20 timings. The table counts the sessions that were then served nowhere. It holds for 10, 35 and 70 ms between the regions, except as noted.
+
+| the read in the west | as it is | with the older view |
+| --- | --- | --- |
+| 30 ms into the cut, of a key that nobody has written | 20; 14 at 10 ms | the same |
+| 30 or 80 ms into it, of a key that was just written | 20 | 20 |
+| 30 ms into it, of two keys | 20 | 20; the rule does not reach snapshots |
+| 300 ms into it, when the read is refused and the session can go back | 0 | 0 |
+
+It saved none, and was not kept. We did not trace which time each token took on. But no margin can be sure: a replica keeps no version below its horizon, and moves that without knowing what the east has.
+
+That leaves three choices for a replica that has a visitor's past while another shard may not. Until the cut is noticed, it sees the same with and without one.
+
+| choice | cost |
+| --- | --- |
+| Answer, as now | A cut strands the sessions that left within about 2 ms of it. |
+| Wait for every shard | Every moved session waits. For writes that took the p99 from 17 to 45 ms on idle machines. Reads have 100 ms in all, so busy machines would refuse them with no fault. |
+| Answer from versions that the east is known to have | Every write stays unsettled for a further round trip, and regions must report to each other what they have. That is memory and lookups for all sessions. Not built. |
+
+We kept the first. It is a trade-off, and no proof, so it stays among the known issues.
