@@ -14,6 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/steal"
 )
 
 // percentile sorts took.
@@ -90,21 +91,20 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 }
 
 // The machine's own pace can multiply a p99 by five within seconds, and as often divides it. So
-// the verdict is on the geometric mean of a fixed number of cuts, each of which counts.
-// See journal/a-ratio-of-two-tails.md.
+// the verdict is on a fixed number of cuts. See journal/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 	const cuts = 12
-	// A wait before each cut would favour the seconds that come first.
-	awaitCalm(t, stolenShare)
-	t.Setenv(calmBudgetVariable, "")
 	connections := [2]string{"their own", "a shared"}
-	var ratios [2][]float64
+	// Before a cut, the shared connection waits for crossing reads. Its gain must offset no loss.
+	leastRatio := [2]float64{0, 1}
+	var changes [2][]p99Change
 	for cut := range cuts {
 		sound := t.Run(fmt.Sprint(cut), func(t *testing.T) {
 			before, during := localP99AroundACut(t)
 			for i, where := range connections {
-				t.Logf("local sessions on %s connection: p99 %v, and %v in the cut", where, before[i], during[i])
-				ratios[i] = append(ratios[i], float64(during[i])/float64(before[i]))
+				t.Logf("local sessions on %s connection: p99 %v, and %v in the cut", where, before.p99[i], during.p99[i])
+				ratio := max(float64(during.p99[i])/float64(before.p99[i]), leastRatio[i])
+				changes[i] = append(changes[i], p99Change{ratio, during.stolen - before.stolen})
 			}
 		})
 		if !sound {
@@ -112,26 +112,65 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 		}
 	}
 	for i, where := range connections {
-		mean := geometricMean(ratios[i])
-		t.Logf("on %s connection, a cut multiplies the p99 by %.2f: %.2f", where, mean, ratios[i])
-		if mean > 2 {
-			t.Error("that is over twice as long")
+		t.Logf("on %s connection, each cut's ratio and rise in steal: %.2f", where, changes[i])
+		if err := judgeCuts(changes[i]); err != nil {
+			t.Error(err)
 		}
 	}
 }
 
-func geometricMean(factors []float64) float64 {
-	product := 1.0
-	for _, factor := range factors {
-		product *= factor
+// p99Change is what a cut multiplied a p99 by, and how much more of the CPU the host stole in it.
+type p99Change struct{ ratio, moreStolen float64 }
+
+// judgeCuts holds the geometric mean of all the cuts to the factor of two. That would miss a
+// flaw in only some, so it also counts the cuts that pass the factor, less those that fall as far
+// short of it, as noise does. A change in steal excuses either.
+func judgeCuts(changes []p99Change) error {
+	const factor, mostDoubled, steadySteal = 2.0, 2, 0.01
+	product, doubled := 1.0, 0
+	for _, c := range changes {
+		product *= c.ratio
+		switch {
+		case c.ratio > factor && c.moreStolen < steadySteal:
+			doubled++
+		case c.ratio < 1/factor && c.moreStolen > -steadySteal:
+			doubled--
+		}
 	}
-	return math.Pow(product, 1/float64(len(factors)))
+	if mean := math.Pow(product, 1/float64(len(changes))); mean > factor || doubled > mostDoubled {
+		return fmt.Errorf("a cut multiplies the p99 by %.2f, and %d more cuts doubled it than halved it", mean, doubled)
+	}
+	return nil
+}
+
+func TestAFlawInSomeCutsIsToldFromNoise(t *testing.T) {
+	for name, c := range map[string]struct {
+		four   []p99Change
+		passes bool
+	}{
+		"all just within":      {[]p99Change{{1.9, 0}, {1.9, 0}, {1.9, 0}, {1.9, 0}}, true},
+		"all just over":        {[]p99Change{{2.1, 0.1}, {2.1, 0.1}, {2.1, 0.1}, {2.1, 0.1}}, false},
+		"a quarter just over":  {[]p99Change{{2.1, 0}, {1, 0}, {1, 0}, {1, 0}}, false},
+		"noise both ways":      {[]p99Change{{3, 0}, {0.4, 0}, {1, 0}, {1, 0}}, true},
+		"the host grew busy":   {[]p99Change{{5, 0.1}, {1, 0}, {1, 0}, {1, 0}}, true},
+		"a flaw beside a lull": {[]p99Change{{3, 0}, {0.4, -0.1}, {1, 0}, {1, 0}}, false},
+	} {
+		if err := judgeCuts(slices.Repeat(c.four, 3)); (err == nil) != c.passes {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// spell is the p99s of some seconds, and the share of the CPU that the host stole in them.
+type spell struct {
+	p99    [2]time.Duration
+	stolen float64
 }
 
 // localP99AroundACut times local sessions in a new cluster, while sessions from the east read in
-// the west, and retry at once. The first of each result is for a connection of their own. The
+// the west, and retry at once. The first p99 is for a connection of their own. The
 // second is for one that they share with those, whose replies come in order.
-func localP99AroundACut(t *testing.T) (before, during [2]time.Duration) {
+func localP99AroundACut(t *testing.T) (before, during spell) {
 	const retriers, length = 8, 4 * time.Second
 	r := start(t, 2, 3)
 	east, west := r.nodesIn("us-east")[0], r.nodesIn("us-west")[0]
@@ -191,12 +230,14 @@ func localP99AroundACut(t *testing.T) (before, during [2]time.Duration) {
 		return percentile(took, 99)
 	}
 	own, shared := r.connect(west), r.connect(west)
-	measure := func() (p99 [2]time.Duration) {
+	measure := func() spell {
+		began := steal.Read()
+		var p99 [2]time.Duration
 		var both sync.WaitGroup
 		both.Go(func() { p99[0] = localP99(own, func() [][]string { return nil }) })
 		p99[1] = localP99(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })
 		both.Wait()
-		return p99
+		return spell{p99, steal.Read().ShareSince(began)}
 	}
 	before = measure()
 	r.fault("cut", "us-east")
