@@ -10,6 +10,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | --- | --- | --- |
 | [a-version-that-moved-after-a-fallback](a-version-that-moved-after-a-fallback.md) | a retry that was another write | fixed |
 | [an-expire-that-waited](an-expire-that-waited.md) | an `EXPIRE` that ended a later value | fixed |
+| [a-write-that-was-held-for-ever](a-write-that-was-held-for-ever.md) | a write that got no answer while its shard lacked room | fixed |
 | [an-expiry-against-an-extension](an-expiry-against-an-extension.md) | an expired key that comes back, and why no fix keeps the other promises | open |
 | [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed, but ended values [need `LATE`](an-atomic-write-born-expired.md) |
 | [an-atomic-write-born-expired](an-atomic-write-born-expired.md) | a slow clock, and `LATE` | fixed |
