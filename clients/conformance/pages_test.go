@@ -12,9 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
-	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // page reads keys through. Its database returns "value revision" or "" for each key of a query.
@@ -36,15 +33,8 @@ func (s *stage) page(database func(from string, keys []string) []string, keys ..
 	return read
 }
 
-func pageOfRows(s *stage) {
-	var commands atomic.Int32
-	var seen sync.Map // on a busy machine the relay seems silent, and gets copies
-	counted := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
-		if _, copied := seen.LoadOrStore(strings.Join(words, " "), true); !copied && strings.HasPrefix(words[0], "WP.") {
-			commands.Add(1)
-		}
-		return pass()
-	})
+// pageReader returns a check of a page's values, and of the queries that it took.
+func (s *stage) pageReader() func(values, asked string, cache []string, keys ...string) {
 	queries := make(chan string, 16)
 	database := func(from string, keys []string) (rows []string) {
 		queries <- from + ":" + strings.Join(slices.Sorted(slices.Values(keys)), ",")
@@ -57,7 +47,7 @@ func pageOfRows(s *stage) {
 		}
 		return rows
 	}
-	want := func(values, asked string, cache []string, keys ...string) {
+	return func(values, asked string, cache []string, keys ...string) {
 		s.Helper()
 		s.want(values, cache, s.page(database, keys...))
 		var got []string
@@ -69,7 +59,18 @@ func pageOfRows(s *stage) {
 			s.Fatalf("the queries were %q, not %q", got, asked)
 		}
 	}
+}
 
+func pageOfRows(s *stage) {
+	var commands atomic.Int32
+	var seen sync.Map // on a busy machine the relay seems silent, and gets copies
+	counted := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if _, copied := seen.LoadOrStore(strings.Join(words, " "), true); !copied && strings.HasPrefix(words[0], "WP.") {
+			commands.Add(1)
+		}
+		return pass()
+	})
+	want := s.pageReader()
 	s.want("ok ok", s.east, s.set("set", "set"), step{Op: "del", Key: s.key("changed"), Revision: 2})
 	want("any,set,any,any", "any:a,b", s.east, "a", "set", "b", "a")
 	want("any,primary,primary,nil,any", "any:added,c,changed,none primary:added,changed,none", s.west, "a", "changed", "added", "none", "c")
@@ -85,11 +86,11 @@ func pageOfRows(s *stage) {
 	}
 	s.want("ok", s.east, step{Op: "invalidate", Group: s.key("other")})
 	want("primary,primary", "primary:y@other", s.west, one, other)
+}
 
-	// Only a session that has met no Set falls back. This one has the same past otherwise.
-	past := testutil.Must(token.Parse([]byte(s.token)))
-	past.Values = false
-	s.token = past.String()
+func pageFallsBack(s *stage) {
+	want := s.pageReader()
+	want("any,any", "any:a,b", s.east, "a", "b")
 	want("any,primary,nil", "primary:d,none", s.refusing("TRYAGAIN", "WP.LOAD"), "a", "d", "none")
 	want("primary,primary", "primary:a,b", s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), "a", "b")
 	want("primary,primary", "primary:a,b", s.west, "a", "b")

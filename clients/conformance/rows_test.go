@@ -272,6 +272,26 @@ func fallbackHidesNoSet(s *stage) {
 	}
 }
 
+func setBeforeALoad(s *stage) {
+	s.want("ok 30", s.east, s.set("fare", "399"), s.row("tax", "", "30 1", "30 1"))
+	s.meetTaxAndQuote()
+}
+
+func setBeforeADelete(s *stage) {
+	s.want("ok ok", s.east, s.set("fare", "399"), s.del("tax"))
+	s.meetTaxAndQuote()
+}
+
+// meetTaxAndQuote is a new session that reads only a row, and so has the fare's Set in its past.
+func (s *stage) meetTaxAndQuote() {
+	s.cluster.AwaitVisible(s.T, s.token)
+	s.token = token.New
+	quote := s.row("fare", "", "480 1", "480 1")
+	s.want("30", s.west, s.row("tax", "", "30 1", "30 1"))
+	s.want("!TRYAGAIN", s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), quote)
+	s.want("399", s.west, quote)
+}
+
 // keyApartFrom returns a name whose key a bypass can tell from that of other.
 func (s *stage) keyApartFrom(other, name string) string {
 	for token.BypassOf([]byte(s.key(name))) == token.BypassOf([]byte(s.key(other))) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/mixed"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -46,6 +47,7 @@ func newBench(t *testing.T, holds bool) *bench {
 func (*bench) Agreed() bool                        { return true }
 func (*bench) LatestAgo(ago stamp.Time) stamp.Time { return stamp.Second - ago }
 func (*bench) Floor() (stamp.Time, bool)           { return 0, false }
+func (b *bench) Mix(p mixed.Prefix)                { b.gateway.env.Mixed.Add(p) }
 func (b *bench) Serving(keyspace.Shard) bool       { return b.holds }
 
 func (b *bench) Ask(to topology.NodeID, _ keyspace.Shard, req *wire.Request) {

@@ -64,6 +64,7 @@ func (c *barrier) polled(g *Gateway) (covered bool) {
 		return false
 	}
 	c.Token.Saw(&c.past, c.now)
+	c.Token.Values = c.Token.Values || g.knowsOfValues()
 	return c.inEra(g)
 }
 

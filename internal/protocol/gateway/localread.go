@@ -79,7 +79,7 @@ func (g *Gateway) ReadLocally(r *LocalRead, stores Stores, req *wire.Request) bo
 			return false
 		}
 		t.Saw(&reply.Past, reply.Now)
-		t.Values = t.Values || reply.Values[0].Written
+		t.Values = t.Values || g.env.Mixed.Has(r.Keys[i])
 		if r.View {
 			r.Until.Cut.Limit(&reply.Until)
 			endBefore(&r.Until, reply.Values[0].Expires)

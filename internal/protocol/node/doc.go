@@ -27,6 +27,7 @@
 //	other nodes' frames       node, intake, outbox, linking, neighbours
 //	the regional cut          cut, cutshards, cuthold, watermarks
 //	scopes                    scopes
+//	mixed prefixes            mixed
 //	time and load             tick, pings, spacing, copyrate, repairshare, steps
 //	memory and disk           memory, peak, reclaim, disk, journal, resume, syncs, upgrade
 //	recovery                  era, roll, witness, quorum, retired, judge

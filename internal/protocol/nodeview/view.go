@@ -3,6 +3,7 @@
 package nodeview
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/mixed"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -15,6 +16,8 @@ type View struct {
 	// Scopes is the newest table that the node has heard of.
 	Scopes *topology.Scopes
 	Tuning Tuning
+	// Mixed has the prefixes whose keys may depend on a value.
+	Mixed mixed.Set
 
 	// Now is cluster time, and Mono the monotonic clock that timeouts use.
 	Now, Mono stamp.Time
