@@ -32,7 +32,7 @@ func TestScriptsMatchValkeys(t *testing.T) {
 // forms of each lead to no deeper nesting. S is a statement, E any value, N a number and V a variable.
 var grammar = map[rune][]string{
 	'V': {"a", "b", "c"},
-	'N': {"2", "#log", "ARGV[1]", "(N + N)", "N * N + 0", "- N + 0", "N % 3", "(E and N or N)", `select("#", E, E)`},
+	'N': {"2", "#log", "ARGV[1]", "(N + N)", "(N - N)", "N * N", "N / 4", "- N", "N % 3", "(E and N or N)", `select("#", E, E)`},
 	'E': {"V", "nil", "false", "V", "true", "N", `"s"`, "(E and E)", "(E or E)", "E and E or E", "(not E)", "(E == E)", "(E ~= E)",
 		"(N + 0 < N + 0)", "id(E)", "id(E, E)", "id()", "(id(E, E))", "t.x", "t[1]", "t:get(E)", "(tostring((E)) .. N)",
 		"({E, E})[2]", "({E, k = E})[2]", "({k = E, E}).k", "(function(...) return E, ... end)(E, E)"},

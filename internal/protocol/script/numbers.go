@@ -86,7 +86,9 @@ func (m *machine) intOr(n, otherwise int) int {
 
 func (m *machine) openMath() *lua.LTable {
 	library := map[string]function{
-		"max": fold(math.Max), "min": fold(math.Min), "random": (*machine).randomNumber,
+		"max":    extreme(func(x, y float64) bool { return x > y }),
+		"min":    extreme(func(x, y float64) bool { return x < y }),
+		"random": (*machine).randomNumber,
 		"randomseed": func(m *machine) int {
 			m.spend(numberWork)
 			m.random = rand.New(rand.NewPCG(math.Float64bits(m.number(1)), 0))
@@ -132,11 +134,14 @@ func log10(x float64) float64 {
 	return log
 }
 
-func fold(f func(x, y float64) float64) function {
+// extreme keeps the first of equals, such as 0 and -0, as Lua does.
+func extreme(beats func(x, y float64) bool) function {
 	return func(m *machine) int {
 		result := m.number(1)
 		for i := 2; i <= m.GetTop(); i++ {
-			result = f(result, m.number(i))
+			if n := m.number(i); beats(n, result) {
+				result = n
+			}
 		}
 		return m.give(lua.LNumber(result))
 	}

@@ -10,7 +10,6 @@ import (
 const (
 	opConcat    = "(..)"
 	opLength    = "(#)"
-	opModulo    = "(%)"
 	opNumber    = "(number)"
 	opWeigh     = "(weigh)"
 	opSpread    = "(...)"
@@ -21,9 +20,17 @@ const (
 	opSetGlobal = "(global)"
 )
 
+func opArithmetic(sign string) string { return "(" + sign + ")" }
+
 var operators = map[string]function{
+	opArithmetic("+"): arithmetic("__add", func(a, b float64) float64 { return a + b }),
+	opArithmetic("-"): arithmetic("__sub", func(a, b float64) float64 { return a - b }),
+	opArithmetic("*"): arithmetic("__mul", func(a, b float64) float64 { return a * b }),
+	opArithmetic("/"): arithmetic("__div", func(a, b float64) float64 { return a / b }),
+	opArithmetic("%"): arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
+	opArithmetic("^"): arithmetic("__pow", math.Pow),
+
 	opConcat: (*machine).concat,
-	opModulo: (*machine).modulo,
 	opPlace:  (*machine).place,
 	opPlaced: func(m *machine) int {
 		if m.placed == nil {
@@ -96,13 +103,16 @@ func (m *machine) concat() int {
 	return m.give(lua.LString(a + b))
 }
 
-func (m *machine) modulo() int {
-	a, okA := m.Get(1).(lua.LNumber)
-	b, okB := m.Get(2).(lua.LNumber)
-	if !okA || !okB {
-		return m.metamethod("__mod", "perform arithmetic on", okA)
+// arithmetic stands in for an instruction of the machine, which would drop the sign of a negative zero.
+func arithmetic(metamethod string, f func(a, b float64) float64) function {
+	return func(m *machine) int {
+		a, okA := m.toNumber(m.Get(1))
+		b, okB := m.toNumber(m.Get(2))
+		if !okA || !okB {
+			return m.metamethod(metamethod, "perform arithmetic on", okA)
+		}
+		return m.give(lua.LNumber(f(a, b)))
 	}
-	return m.give(a - lua.LNumber(math.Floor(float64(a/b))*float64(b)))
 }
 
 // metamethod leaves an operator to one of its two operands.

@@ -308,8 +308,8 @@ func (r *rewriter) operator(expr ast.Expr) ast.Expr {
 	case *ast.StringConcatOpExpr:
 		return operate(e, opConcat, r.expr(e.Lhs), r.expr(e.Rhs))
 	case *ast.ArithmeticOpExpr:
-		if e.Lhs, e.Rhs = r.number(e.Lhs), r.number(e.Rhs); e.Operator == "%" {
-			return operate(e, opModulo, e.Lhs, e.Rhs)
+		if e.Lhs, e.Rhs = r.expr(e.Lhs), r.expr(e.Rhs); e.Operator == "%" || !isNumeral(e.Lhs) || !isNumeral(e.Rhs) {
+			return operate(e, opArithmetic(e.Operator), e.Lhs, e.Rhs)
 		}
 	case *ast.UnaryMinusOpExpr:
 		e.Expr = r.number(e.Expr)
@@ -321,13 +321,23 @@ func (r *rewriter) operator(expr ast.Expr) ast.Expr {
 	return expr
 }
 
-// number rewrites an operand of arithmetic.
+// number rewrites an expression, if there is one, that the machine would convert to a number.
 func (r *rewriter) number(e ast.Expr) ast.Expr {
-	switch e.(type) {
-	case nil, *ast.NumberExpr, *ast.UnaryLenOpExpr:
-		return r.expr(e)
+	if e = r.expr(e); e == nil || isNumeral(e) {
+		return e
 	}
-	return operate(e, opNumber, r.expr(e))
+	return operate(e, opNumber, e)
+}
+
+// isNumeral reports whether the compiler will fold a rewritten expression into a number, as Lua's does.
+func isNumeral(e ast.Expr) bool {
+	switch e := e.(type) {
+	case *ast.NumberExpr, *ast.ArithmeticOpExpr:
+		return true
+	case *ast.UnaryMinusOpExpr:
+		return isNumeral(e.Expr)
+	}
+	return false
 }
 
 // weighed makes an expression pay for being compared or hashed.

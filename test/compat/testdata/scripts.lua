@@ -72,3 +72,10 @@ local a, b, c, d = cmsgpack.unpack(cmsgpack.pack({1, -200, 2^40, "s", -5, {("z")
 return cmsgpack.unpack("\221\255\255\255\255")
 local function f(s) local n = 5 s = tostring(s) .. n return {s, n} end return f(1)
 local f while true do do local x = 1 f = function() return x end break end end local a, b, c = 7, 8, 9 return f()
+local z = ARGV[1] - 10 local n = -z return table.concat({z * -1, n + n, n - z, z / -5, n ^ 3, n % 3, n * 1, n + z, 1 / (z * -1), "-0" * 1, -"0"}, " ")
+local n = math.ceil(-0.5) return table.concat({n, math.max(n, 0), math.max(0, n), math.min(n, 0), math.min(0, n), math.abs(n), math.sqrt(n), math.fmod(-4, 2), math.modf(-3)}, " ")
+local n = tonumber("-0") * 1 return {n, n == 0, tostring(n), string.format("%d %g %.1f %e %s", n, n, n, n, n), cjson.encode({n}), tostring(cjson.decode("-0")), cmsgpack.pack(n), ({[0] = 1})[n]}
+local n = tonumber("-0") * 1 redis.call("SET", KEYS[1], n) local got = redis.call("GET", KEYS[1]) redis.call("DEL", KEYS[1]) return got
+return {tostring(-0), tostring(0 * -1), tostring(0)}
+return {tostring(0), tostring(-0)}
+local t = setmetatable({}, {__add = function(a, b) return type(a) .. type(b) end, __pow = function() return "^" end}) return {t + "1", "x" + t, 2 ^ t}
