@@ -19,8 +19,13 @@ func (s *inquiry) keptAllShown(a, b *answer) bool {
 }
 
 // neverJoined reports whether a replica is still of the epoch that the last refounding ended.
+// One that has copied its founder, but has yet to act or to hold a write of the new epoch, is so too.
 func (s *inquiry) neverJoined(x *wire.Answer) bool {
-	epoch := x.Marks[s.home].Epoch
+	mark := &x.Marks[s.home]
+	epoch := mark.Epoch
+	if x.Replica != s.id.Replica && named(x, s.describe(0)) && mark.Held == (wire.Positions{}) && epoch > s.gate.Loss(s.home).Epoch {
+		epoch = mark.Loss.Epoch
+	}
 	return epoch != 0 && epoch == s.gate.Loss(s.home).Epoch
 }
 
