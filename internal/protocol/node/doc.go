@@ -29,9 +29,9 @@
 //	scopes                    scopes
 //	mixed prefixes            mixed
 //	time and load             tick, pings, spacing, copyrate, repairshare, steps
-//	memory and disk           memory, peak, reclaim, disk, journal, resume, syncs, upgrade
+//	memory and disk           memory, limit, peak, reclaim, disk, journal, keep, resume, syncs, upgrade
 //	recovery                  era, roll, witness, quorum, retired, judge
-//	reports                   status, lag, pingtimes
+//	reports                   status, lag, pingtimes, copyprogress
 //	timeouts and limits       tunables
 //
 // In spacing.go, package host and the manual, a round is one batch of all the work of a busy node.
