@@ -37,7 +37,7 @@ func (c *plainSession) runDecisions() {
 	}
 	for _, command := range commands {
 		if err := c.decide(key, command, nil, c.answer); err != nil {
-			c.fail(c.plainWriteFailure(err).Error())
+			c.failDecision(command, c.plainWriteFailure(err))
 		}
 		if len(c.out) > smallBytes {
 			c.makeRoom()
@@ -57,7 +57,7 @@ func (c *plainSession) decideTogether(key []byte, commands [][]byte) (answered b
 		}
 	})
 	for i := 0; err != nil && i < len(commands); i++ {
-		c.fail(c.plainWriteFailure(err).Error())
+		c.failDecision(commands[i], c.plainWriteFailure(err))
 	}
 	return answered || err != nil
 }
