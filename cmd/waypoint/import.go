@@ -19,15 +19,14 @@ type importCmd struct {
 func (*importCmd) Help() string {
 	return `Each key keeps its deadline, and no value is replaced. A file's rows are taken only for keys that have never been written, ` +
 		`so restore into a new cluster. One that has forgotten any key refuses the file, unless you give --overwrite. ` +
-		`--from works in any cluster, while clients write to the old cache and then to this one.`
+		`--from works in any cluster, while clients write to the old cache and then to this one. It fails if a counter or collection ` +
+		`that they changed here differs from the old cache's. With --overwrite it replaces those, and nothing else.`
 }
 
 func (c *importCmd) Validate() error {
 	switch {
 	case c.UndoDeletes:
 		return errors.New("--undo-deletes is gone; import into a new cluster with no flag, or give --overwrite, which replaces values too")
-	case c.From != "" && c.Overwrite:
-		return errors.New("--overwrite is for files; --from needs none")
 	case c.From != "" && c.File != "":
 		return errors.New("give a file or --from, not both")
 	case c.From == "" && c.Match != "*":
@@ -38,7 +37,9 @@ func (c *importCmd) Validate() error {
 
 func (c *importCmd) Run(ctx context.Context) error {
 	if c.From != "" {
-		return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error { return loader.Migrate(ctx, c.source()) })
+		return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error {
+			return loader.Migrate(ctx, c.source(), c.Overwrite)
+		})
 	}
 	input := os.Stdin
 	if c.File != "" {

@@ -51,19 +51,25 @@ func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
 
 // putUnlessWritten stores the row that find gives, unless the key has a value or is written meanwhile.
 func (l *Loader) putUnlessWritten(ctx context.Context, r *region, key string, find rowFinder) error {
+	done, err := l.putIfUnchanged(ctx, r, key, find, "NX")
+	l.count(done)
+	return err
+}
+
+// putIfUnchanged is that with any options of PUT. It leaves the counting to its caller.
+func (l *Loader) putIfUnchanged(ctx context.Context, r *region, key string, find rowFinder, options ...string) (Totals, error) {
 	for giveUp := time.Now().Add(patience); ; r.moveOn() {
-		done, err := l.tryToPut(ctx, r, key, find)
+		done, err := l.tryToPut(ctx, r, key, find, options)
 		if err == nil {
-			l.count(done)
-			return nil
+			return done, nil
 		}
 		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
-			return fmt.Errorf("PUT %.100q at %s: %w", key, r.addr(), err)
+			return Totals{}, fmt.Errorf("PUT %.100q at %s: %w", key, r.addr(), err)
 		}
 	}
 }
 
-func (l *Loader) tryToPut(ctx context.Context, r *region, key string, find rowFinder) (Totals, error) {
+func (l *Loader) tryToPut(ctx context.Context, r *region, key string, find rowFinder, options []string) (Totals, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := r.connect(ctx); err != nil {
@@ -85,7 +91,7 @@ func (l *Loader) tryToPut(ctx context.Context, r *region, key string, find rowFi
 		}
 		return left, cmp.Or(err, conn.Do(ctx, b.Unwatch().Build()).Error())
 	}
-	put := b.Arbitrary(l.putCommand(row, "NX")...).Build()
+	put := b.Arbitrary(l.putCommand(row, options...)...).Build()
 	results, err := conn.DoMulti(ctx, b.Multi().Build(), put, b.Exec().Build())[2].ToArray()
 	if err == nil && len(results) == 1 {
 		err = results[0].Error()

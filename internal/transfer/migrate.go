@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -14,24 +15,30 @@ import (
 // A change of TTL is no write while its key is absent here. So the TTL is read again after the fill.
 // If it has changed, the fill is cancelled and the key is copied again.
 
-// Migrate copies the keys of a source that have no value here.
-func (l *Loader) Migrate(ctx context.Context, source Source) error {
+// Migrate copies the keys of a source that have no value here. It fails if a value that a decision
+// has made here differs from the source's, unless overwrite lets the source's replace it.
+func (l *Loader) Migrate(ctx context.Context, source Source, overwrite bool) error {
 	w := &walk{Source: source, now: l.now}
-	return w.run(ctx, func(ctx context.Context) error {
+	m := &migration{Loader: l, source: w, overwrite: overwrite}
+	err := w.run(ctx, func(ctx context.Context) error {
 		keys := Rows(func(sink Sink) error { return w.scan(ctx, sink) })
-		return l.spread(ctx, keys, (&migration{l, w}).copy)
+		return l.spread(ctx, keys, m.copy)
 	})
+	return errors.Join(err, m.differences())
 }
 
 type migration struct {
 	*Loader
-	source *walk
+	source    *walk
+	overwrite bool
+	// differing is guarded by the Loader's mu; see compare.go.
+	differing []string
 }
 
 func (m *migration) copy(ctx context.Context, r *region, keys []Row) (err error) {
-	loads := make([][]string, len(keys))
+	names, loads := make([]string, len(keys)), make([][]string, len(keys))
 	for i := range keys {
-		loads[i] = loadCommand(keys[i].Key)
+		names[i], loads[i] = keys[i].Key, loadCommand(keys[i].Key)
 	}
 	for try := 0; len(loads) > 0 && err == nil; try++ {
 		if try == maxRereads {
@@ -39,7 +46,10 @@ func (m *migration) copy(ctx context.Context, r *region, keys []Row) (err error)
 		}
 		loads, err = m.copyOnce(ctx, r, loads, try == 0)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return m.compareDecided(ctx, r, names)
 }
 
 // copyOnce copies the keys that some loads miss. It returns loads for those whose fills it has cancelled.

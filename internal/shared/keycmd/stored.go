@@ -23,7 +23,7 @@ func wellFormed(t Type, value []byte) bool {
 		return true
 	}
 	var args [][]byte
-	for name, item := range (&Runner{state: State{Type: t, Value: value}}).open(t).all {
+	for name, item := range collectionOf(t, value).all {
 		switch t {
 		case Hash:
 			args = append(args, name, item)
@@ -35,6 +35,27 @@ func wellFormed(t Type, value []byte) bool {
 	}
 	rebuilt, err := Build(t, args)
 	return err == nil && len(args) > 0 && bytes.Equal(rebuilt, value)
+}
+
+// Within reports whether whole has every entry of part. Strings and lists must be equal.
+func Within(t Type, part, whole []byte) bool {
+	if t == String || t == List {
+		return bytes.Equal(part, whole)
+	}
+	items := map[string][]byte{}
+	for name, item := range collectionOf(t, whole).all {
+		items[string(name)] = item
+	}
+	for name, item := range collectionOf(t, part).all {
+		if other, has := items[string(name)]; !has || !bytes.Equal(item, other) {
+			return false
+		}
+	}
+	return true
+}
+
+func collectionOf(t Type, value []byte) collection {
+	return (&Runner{state: State{Type: t, Value: value}}).open(t)
 }
 
 // put is PUT type value [option ...]: SET for a value of any type.
