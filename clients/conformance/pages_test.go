@@ -86,6 +86,7 @@ func pageOfRows(s *stage) {
 	}
 	s.want("ok", s.east, step{Op: "invalidate", Group: s.key("other")})
 	want("primary,primary", "primary:y@other", s.west, one, other)
+	want("!TRYAGAIN", "", s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), "a", "set")
 }
 
 func pageFallsBack(s *stage) {
