@@ -30,3 +30,9 @@ The simulator had allowed a second for that, and then taken nodes that looked re
 ## The simulator's speed
 
 Its profile is flat: no function of the project takes 3% of the time, and allocation takes 15%. One reader that was made for each batch was 19% of the bytes allocated, and is now kept. Nothing else was cheap to gain. A schedule takes 0.1 to 0.2 s of one core.
+
+## A region that died as a group was founded
+
+Seed 40204357 of `-decisions` fails with "needless loss", at 059b89e3 too. One group of a new cluster took 1.3 s to be founded, so the regional cut counted it as out, and passed it by 42 ms. The other region was lost 41 ms after that, before the group's first request for its writes could be answered. So the shard lacked that region's last moments, and waited. It dropped its values when the simulated operator accepted the loss.
+
+That is the limit for a region that is lost while a group is out, and no answer was wrong. The check expects no such loss, since the run had no other fault. We left it as strict as it was.
