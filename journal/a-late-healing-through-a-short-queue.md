@@ -59,3 +59,17 @@ In the new code's miss, the trunks had delivered everything by 0.80 s. The rest 
 - A node with 1,024 open files keeps 352 lanes, where it kept 256, and takes 96 fewer clients.
 - Without drops, all has arrived by about 0.50 s, where it was 0.66. But on six cores convergence is no sooner, at 0.71 to 0.80 s. We take the processors for the limit.
 - A cut straight after a healing may find only 100 fresh lanes. Three such healings took 0.85, 0.94 and 1.08 s, and two of the old code 0.70 and 0.74 s. In the runs that were paired, the new code met twice the steal, so the cost is not known.
+
+## Dating packets by TCP's timestamps
+
+In 8d63aa22 the emulator dropped a packet only if the queue was also full by the times at which the hosts had sent. A model that had not written it compared both emulators with an exact queue, on random traffic with pauses of up to 40 ms.
+
+| a packet is dated by | real overflows missed, of 88 | false overflows |
+| --- | --- | --- |
+| **its reading** | 1 | 190 |
+| its sending too, once the queue seems full | 13 | 43 |
+| its sending too, after any pause | 0 | 79 |
+
+The second is less strict. The third had 51 false overflows under pauses of up to 5 ms, where the first had 10. So the emulator is as it was.
+
+We also looked for processor time to save in a healing, and found it spread thinly. Page faults took 17%, settling 13%, writing to sockets 12%, and asking TCP for its progress 5%.

@@ -52,3 +52,16 @@ In the simulator, `TestASalvageOutlastsTheSourceOfACopy` had been late in 8 of 1
 - With one thread and 500 MB or more of heap, a collection marks for 245 to 680 ms. With `GOGC=off`, 16 reads were still late.
 - Some late reads met no long hold of the lock and no late tick, so they waited before the node read them.
 - One hold of 80 ms, among late reads, used 34 ms of processor time and was preempted 22 times.
+
+## A write whose replicas were only late
+
+In one run of CI, a write was refused after 115 ms, with all three replicas alive. No time is promised for a write, and its client can only send it to the same group again. So one with an ID now waits while two replicas have been heard within 250 ms, for at most that much longer. `TestAWriteWithAnIDWaitsForReplicasThatAreLateButNotOut` checks that, and that a group which is out is refused as soon as before. No write gets the extra time while a crowd waits.
+
+The cost falls on a node that has just been cut off from its peers. Its first writes are refused after 250 ms, where they took 88, and only then does the client try another node.
+
+The test's own reads of 1,024 keys were still refused in four of six runs, on eight cores with 24 to 62% stolen. We traced two such reads:
+
+- The entry node sent every part to its two peers, and hedged them all after 39 ms. One peer answered half at 62 ms. The others had been to every replica, and so got no time for its queue.
+- Some parts waited 55 ms for the node's own replicas. The snapshot was then taken again, and had no time left to wait.
+
+Neither was mended. A profile showed no one step to cut: reading spilled entries back took 13% of the nodes' time, taking copies 12%, and the reads 9%.

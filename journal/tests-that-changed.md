@@ -166,6 +166,8 @@ It then read the replacements that came after 151176e3:
 | `TestNoOldPriceComesFromTheDatabase` waits for watermarks in place of 1 s. | It no longer times convergence, which the fault suite does. It is stricter about the standby's row. |
 | The tests of expiries of evicted values | Such an expiry is now a delete. They still require that it spares later and racing writes, in either order of arrival. |
 
+`TestSessionsThatCrossACutSpareLocalOnes` was replaced later. It makes its old measurement in twelve clusters, and [judges them together](a-ratio-of-two-tails.md). That is weaker for a slowdown in only one or two of them, or beside rising steal.
+
 ### The test for each cause
 
 The rows are those of the survey of wrong answers at 6069996. Go's names lack their `Test`, and quoted ones are conformance stories or Node.js tests. A limit's test shows what holds.

@@ -36,4 +36,4 @@ We also guessed that a node had begun needless rounds. Raising their threshold f
 
 In four runs of `TestSessionsThatCrossACutSpareLocalOnes`, the cut changed the median session by 0.7 to 1.6 times, and its write and its reads alike. So we found no step in the product to mend.
 
-A version that compared with an uncut twin cluster, timed in the same seconds, had ratios of 0.55 to 1.47 in 14 runs. Against the seconds before, the same runs had 0.15 to 3.5. But the machine was overloaded, with p99s mostly over 100 ms, and a twin on the same cores may hide a cost of the cut. It was not shown to be as strict, so the test is unchanged.
+A version that compared with an uncut twin cluster, timed in the same seconds, had ratios of 0.55 to 1.47 in 14 runs. Against the seconds before, the same runs had 0.15 to 3.5. But the machine was overloaded, with p99s mostly over 100 ms, and a twin on the same cores may hide a cost of the cut. It was not shown to be as strict, so the test [pools twelve cuts](a-ratio-of-two-tails.md) instead.
