@@ -14,7 +14,7 @@
 // Start at conn.handle, which takes the socket's input, and the table in commands.go.
 //
 //	WP.* commands            causal, localread, atomic, fill, ticket, messageid, barrier, dump
-//	plain commands           plain, plaintoken, expire, multi, scan; held, heldreads and heldwrites for runs
+//	plain commands           plain, plaintoken, expire, multi, writeplan, scan; held, heldreads and heldwrites for runs
 //	decisions, other types   onekey, helddecisions, decidedmulti, scripts, djangoincr
 //	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region
 //	to the host and back     backend, request, form, submit, deliver; timing counts them

@@ -174,18 +174,18 @@ func TestRandomCommandsOnOneKeyMatchValkeys(t *testing.T) {
 
 // Some of a story's commands are in a transaction, and the fourth node forwards everything.
 func TestRandomPipelinesMatchValkeys(t *testing.T) {
-	cluster, valkey, g := devtest.Start(t, devtest.Options{Nodes: 4}), startValkey(t), newGenerator(2)
-	nodes := []*resptest.Conn{resptest.Dial(t, cluster.Node("us-east-1").Addr), resptest.Dial(t, cluster.Node("us-east-4").Addr)}
+	cluster, valkey, g := devtest.Start(t, devtest.Options{Nodes: 4, NoRace: true}), startValkey(t), newGenerator(2)
 	const wanted = 6000
 	compared := 0
 	for round := 0; compared < wanted; round++ {
 		if round == wanted/5 {
 			t.Fatalf("so many commands timed out that only %d were compared", compared)
 		}
-		waypoint, key := nodes[round/2%2], strconv.Itoa(round)
+		waypoint, key := resptest.Dial(t, cluster.Node([]string{"us-east-1", "us-east-4"}[round/2%2]).Addr), strconv.Itoa(round)
 		story := slices.Insert(g.story(key), 0, []string{"HELLO", strconv.Itoa(2 + round%2)})
 		story = slices.Insert(story, 50, g.transaction(key)...)
 		ours, theirs := pipeline(t, waypoint, story), pipeline(t, valkey, story)
+		waypoint.Close()
 		// A command that has timed out may or may not have run, so it ends its story.
 		for i := 1; i < len(story) && !timedOut.Match(ours[i].Text); i++ {
 			if got, want := comparableText(story[i], ours[i]), comparableText(story[i], theirs[i]); got != want {
