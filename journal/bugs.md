@@ -105,6 +105,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |
 | [export-by-an-old-map](export-by-an-old-map.md) | a scope that was left out | fixed |
 | [migration-of-one-shard](migration-of-one-shard.md) | a cluster that passed for one server | fixed |
+| [decisions-beside-a-migration](decisions-beside-a-migration.md) | a counter or hash that started from nothing | fixed |
 | [migration-by-the-wrong-clock](migration-by-the-wrong-clock.md) | TTLs by the importer's clock | fixed |
 | [rows-that-are-not-utf-8](rows-that-are-not-utf-8.md) | text that `fill` changed | fixed |
 | [rows-read-before-the-pause](rows-read-before-the-pause.md) | warming rows that were already in hand | fixed in part |

@@ -38,11 +38,10 @@ Scripts were compared with Valkey 9.1: about 75 written for the purpose, and tho
 | A jump back to a jump goes astray, as in a loop that begins `if false`. | Begin each loop with a declaration. |
 | `break` leaves an inner block's shared locals open. | Share a local of the loop itself. |
 | `for k in next, t` does not pad its values. | Pass them through a call. |
+| Arithmetic turns negative zero into zero, since the machine shares its small integers. So `1 / (z * -1)` was `inf`. | Call a function for each operator. Constants are still folded, as in Lua. |
 | A field after exactly 50 elements overwrites them. | Refuse the script. |
 
 The comparison also found a bug of ours: a command's arguments lay in a reused buffer, though one could become the key's value.
-
-Negative zero still prints as `0`.
 
 ## Where scripts are kept
 

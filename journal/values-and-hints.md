@@ -25,4 +25,28 @@ A session set 399, the cache fell silent, and its read-through call gave the dat
 | A new format byte | Released Go clients keep such tokens joined, so a fan-out of 300 calls would carry 300 tokens. |
 | Padding the token's last varint | A write of age zero in regions 4 to 7 ends with the same two bytes. The first test showed that. |
 
-The bit is a padding byte in the era's varint, which every release parses. It does not follow a dependency through a fill or a delete: if A sets one key and then loads another, a reader of that row may still fall back on the first. Carrying the bit in fills would spread it to every session that shares a row with one that sets anything, which ends the fallback. So that case is still a known issue. The story "no fallback hides a value that the session has set or read" tests all three clients.
+The bit is a padding byte in the era's varint, which every release parses. The story "no fallback hides a value that the session has set or read" tests all three clients.
+
+## A Set behind a row
+
+At first the bit did not follow a dependency through a fill or a delete. If A set a fare and then loaded a tax, a reader of that tax could still fall back on the fare, and miss a `Set` in its causal past.
+
+The client must decide while the cache is silent, so the proof has to be in its hands already.
+
+| option | verdict |
+| --- | --- |
+| A flag in each fill, hint and tombstone | It is exact for hits. But a tombstone is forgotten after a minute, and its miss still shows the delete. So every miss would need the bit, and with it every load. It also changes stored records. |
+| One bit for the cluster: "a value was written" | One `SET` from a shell would end every application's fallback for good. |
+| Tell clients which prefixes have values, and fall back for other keys | It would keep the most, even for a booking that has set a hold. But a client's list is older than its token, and the first `Set` of a prefix may lie between. The token would have to carry the list, which released Go clients cannot merge, or that `Set` would have to wait until every list had lapsed. |
+| A flag or a reserved key in each shard | Copies, backlogs, salvage and checkpoints would each have to keep it ahead of the rows. |
+| **Nodes keep a set of mixed prefixes** | Chosen. Clients, tokens and records stay as they are. |
+
+These were compared on paper, and only the last was built. An entry server adds a key's prefix before it sends a write of a value, or any write of a session with the bit. Each link and journal carries new prefixes ahead of its next frame, as it does dictionaries. So whatever route a write takes, its prefix has gone first, and no message is sent for it alone. A read of a key with a mixed prefix gives the bit. That replaces the test of each value that a read returns.
+
+- **It spreads.** If bookings that set holds also load fares, a search that reads one fare no longer falls back. It may well depend on a hold, and the token cannot say which keys were set.
+- **A blind write takes no bit.** Otherwise one worker that deletes changed rows for several applications would mix them all.
+- **`WP.SYNC` gives the bit only if some prefix is mixed.** It used to give it always, and one stream would then have mixed the prefixes of an application that has only rows.
+- **The set is bounded.** After 1,024 hashes of 8 bytes, every prefix counts as mixed.
+- **Released data has no such notes.** A replay that meets a value before any prefix takes every prefix for mixed. A released token gets the bit at its next read. Until then its bytes are those of a session with only rows, and no client could tell.
+
+The simulator's oracle checks every token that it is given: one without the bit must have no value in its true past. `TestOnlyRowsThatFollowAValueEndTheirReadersFallback` covers forgotten tombstones, replays, checkpoints and replaced disks, beside an application that must keep its fallback. Two conformance stories put a `Set` before a load and before a delete.
