@@ -1,6 +1,7 @@
-"""For each line of input, uses many slots of HOST:PORT's cluster, and prints the error, or ok and the known nodes."""
+"""For each line of input, sets keys in many slots of HOST:PORT's cluster, and prints ok and the known nodes."""
 
 import sys
+import time
 
 import redis
 
@@ -9,11 +10,21 @@ client = redis.RedisCluster(host, int(port))
 # A node that stalls is listed last for a while.
 while len({nodes[0].name for nodes in client.nodes_manager.slots_cache.values()}) < 3:
     client = redis.RedisCluster(host, int(port))
-for _ in sys.stdin:
-    try:
-        for key in (f"fare:{i}" for i in range(200)):
+
+
+def store(key: str) -> None:
+    """A node that stalls refuses plain writes."""
+    for _ in range(600):
+        try:
             client.set(key, key)
-    except redis.RedisError as error:
-        print(repr(error), flush=True)
-    else:
-        print("ok", *sorted(node.name for node in client.get_nodes()), flush=True)
+            return
+        except redis.RedisError as error:
+            print(key, repr(error), file=sys.stderr)
+            time.sleep(0.1)
+    sys.exit(1)
+
+
+for _ in sys.stdin:
+    for i in range(200):
+        store(f"fare:{i}")
+    print("ok", *sorted(node.name for node in client.get_nodes()), flush=True)
