@@ -8,6 +8,7 @@ One machine's stand-in has three copies of a write and no slow machine, and it h
 2. Do the rules for overload stop a collapse when writes have 18 copies?
 3. Do the door and the shorter write path lower the booking's p99, at peak and while a machine fails?
 4. How much worse is the p99 when each hop is on another host (`--roam`)?
+5. On the final code, what does each fault cost at 4.4 million a second, and does it abort a booking once no machine stops early?
 
 ## Method
 
