@@ -232,6 +232,8 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [a-sick-node](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
 | [the-right-witness](the-right-witness.md) | whom a slow server is compared with, in all three clients | open |
 | [refusing-at-once](refusing-at-once.md) | calls across a cut, or to a dead group | open |
+| [calls-in-vain-give-way](calls-in-vain-give-way.md) | sound calls beside a flood of refusals | current |
+| [a-crowd-of-new-connections](a-crowd-of-new-connections.md) | thousands connect to a new process | open |
 | [waiting-for-arrival](waiting-for-arrival.md) | sessions that crossed as a cut began, and could go on nowhere | current |
 | [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [gate-for-busy-machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
