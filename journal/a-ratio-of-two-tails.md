@@ -42,3 +42,7 @@ Each ratio is one verdict of the old test. These ran with the mean alone, and th
 | Each refusal takes 100 µs more. | 0 of 12 | 1.35 |
 
 The machine was very busy, with up to 60% stolen, which shrinks every ratio. The last three were not tried on a calm one, or with the count.
+
+## Under stalls
+
+One run under `scripts/stalled` was stopped after eight cuts. No local session was refused, but two cuts doubled the p99 and one halved it. Those stalls do not show as steal, so the count may fail there. Most p99s were over 100 ms, probably since a session can end before the canary has noted its stall. f1586e39 subtracted stalls afterwards instead, which is worth trying again.
