@@ -264,3 +264,63 @@ These ran under `scripts/stalled`, on two cores, or three at a time on three. A 
 Our first `TestIORedisUndoesNoLaterWrite` waited until the node knew that it was cut off, and hung in 1 of 11 runs. A node that stalls every second never knows that, since it blames itself for the silence. The story now goes on either way. It still gives ioredis real timeouts of 50 and 250 ms. The other conformance stories and the Node.js tests are not in these counts.
 
 We did not find the `TRYAGAIN` that once lasted 5 s in a Python test. We paused one node of three 239 times, 128 of them under stalls, and sent a plain read to another. One read was refused once, and none took over 0.4 s.
+
+## With decisions and kept memory
+
+A model that had written none of them read the listed replacements from 151176e3 to 76a0a3c8, and every change to the fault suite after d0589b96. No fault test's limit, workload or seed had changed. A verdict is from reading, unless it names a flaw.
+
+### The cost of a cut to local sessions
+
+`TestSessionsThatCrossACutSpareLocalOnes` now [judges twelve cuts together](a-ratio-of-two-tails.md). Each cut is the old test, so one run gives twelve old verdicts. Our flaw made a node sleep while it refused crossing reads. On three cores, the p99 before a cut was 25 to 150 ms.
+
+| the node sleeps | old test fails | the mean of twelve |
+| --- | --- | --- |
+| 300 ms | 12 of 12 | 3.40, and fails |
+| 300 ms, in clusters drawn at random | 7 of 12 | 2.43, and fails |
+| 40 ms | 4 of 12 | 1.56, and passes |
+| 40 ms, in clusters drawn at random | 2 of 12 | 1.28, and passes |
+
+The mean alone passed a factor of eight in four cuts. A count of doubled cuts was then added, which we read but did not run. **The test is still weaker** for a flaw in one or two cuts, or beside rising steal. On the shared connection, noise can add to that count but not take from it, so it may still fail for nothing.
+
+### A change to the emulated link
+
+8d63aa22 spared packets that overflowed a queue only because the emulator had paused. We compared it with an exact queue, on 300 random traces for each length of pause. It hid real overflows too, and was taken out.
+
+| longest pause | real overflows with no drop: before, after | false overflows: before, after |
+| --- | --- | --- |
+| 5 ms | 14, 14 of 99 | 10, 8 |
+| 15 ms | 14, 18 of 86 | 63, 29 |
+| 40 ms | 1, 13 of 88 | 190, 43 |
+
+### Mended
+
+| what was weak | now |
+| --- | --- |
+| `pageOfRows` cleared a bit of its token in order to fall back, and nothing required that a page is refused after a `Set`. | It requires that, and fails if only pages fall back. `pageFallsBack` has its old last steps. |
+| `racingDecisions` was told again if any buyer was refused, even if two others held the seat. | It judges the answers first. |
+| A freed fill could take another row from its twin's change of TTL, and neither the store's tests nor 400 schedules noticed that flaw. | `TestAFreedFillTakesNoOtherRowFromItsTwinsChangeOfTTL` fails for it. |
+| Half of the simulator's crashes had become planned restarts. | Restarts come on top. 320 schedules had 1,011 crashes, and 224 restarts that kept the memory. |
+| The oracle let a change of TTL reach any fill that began before it ended. | It goes by the miss's cut. A flaw that lets a change reach every fill fails 3 of 320 schedules. |
+| The simulator excused `OOM` for a cached absence. | That is right, since one takes room. A new story requires that an uncached one is not refused. |
+| Random scripts avoided negative zero. | They no longer do. |
+
+### Still weaker
+
+| test | what it lets pass |
+| --- | --- |
+| Stories that are told up to four times | A needless fallback, refusal or load that shows in half of all tellings fails one run in 16. So does a miss or a primary's row in a telling that fell back. Any other wrong value fails at once. |
+| The two tests of the join's law | In 29 of 10,000 seeds they ignore the value, for [a row that no record has](a-ttl-change-beside-a-fill.md). Both fail if a freed fill never takes its row back. |
+| The end of a simulated restore | Convergence is timed up to 3 s later, while a node says that it doubts its disks. That is the node's own word. |
+| `TestRandomPipelinesMatchValkeys` | Its nodes have no race detector, and no connection outlasts one story. |
+| The tests of crafted keys | They rightly no longer require a refusal. But a step of a scan has no bound among such keys, and the store's test no longer requires that a key which was taken can be written again while its crowd is unsettled. |
+| redis-py and drained nodes | Each key may fail for 60 s. Only a client that never recovers fails the test. |
+| The test of a broken stream in HTTP/1.0 | It no longer requires the bytes before the break. It is stricter about the end. |
+| `TestADeletedKeyIsReadWhileAnotherRegionsGroupIsDown` | It was removed with the code that it was meant for, though it still passed. |
+
+### As strict as before
+
+- `TestThousandsConnectToANewProcess` turns off only its own process's collector. We tried no flaw, since it fails on three cores without one.
+- Tests that expected a fallback past a mark or a `Set`, a loss beside a dying region, an erased fill or a wrong length of a Node.js response now require the right outcome.
+- Tests that `INCR` and its kin are refused use commands that still are. Django's and the fakes' tests follow suit.
+- The dead loader, the slow loaders, Django's old session, the fake's greeting, the read rule's helpers and the tests of copies keep their assertions.
+- The simulator excuses a loss on a shard only after the operator has accepted it, and otherwise requires that nothing is given up.
