@@ -7,7 +7,7 @@ import (
 )
 
 func TestOnlyAConnectionThatStreamsWaitsItsTurn(t *testing.T) {
-	const pings = 5000
+	const pings = 12_000 // too many for a first read, whose pooled buffer may have grown to nearly 64 KiB
 	r := start(t)
 	streaming, lone := r.dial(), r.dial()
 	r.turns.mu.Lock()
