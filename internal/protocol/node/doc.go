@@ -22,7 +22,7 @@
 //
 // Start at parts.go, which lists the parts of a Node. Clients' calls are in package gateway.
 //
-//	joining the gateway       calls, local, localread
+//	joining the gateway       calls, local, localread, invain
 //	work that it is given     finisher, gathering
 //	other nodes' frames       node, intake, outbox, linking, neighbours
 //	the regional cut          cut, cutshards, cuthold, watermarks
