@@ -185,6 +185,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [reading-through-a-reunion](reading-through-a-reunion.md) | a stale read and needless refusals as a restored region rejoins | current; its [early `recover`](recovering-under-a-restored-map.md) is fixed |
 | [waiting-for-witnesses](waiting-for-witnesses.md) | which groups wait, and what ends the wait | current |
 | [upgrading-what-cannot-be-proved](upgrading-what-cannot-be-proved.md) | 4eca8de's killed journals, and its readers' tokens | current |
+| [upgrading-loaded-clusters](upgrading-loaded-clusters.md) | upgrades from every release by the changelog's steps, and old clients | current |
 
 ### Membership and operation
 
