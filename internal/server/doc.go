@@ -19,7 +19,7 @@
 //	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region
 //	to the host and back     backend, request, form, submit, deliver; timing counts them
 //	who may do what          access, scopes
-//	arguments and errors     args, refusals, failures, cutoff
+//	arguments and errors     args, refusals, failures, cutoff, drained
 //	limits and overload      budget, input, large, overload, watch, workspace, maxclients, turns, vain, tunables
 //	writes without an ID     arrival, resend, writeorder
 package server
