@@ -36,3 +36,9 @@ Its profile is flat: no function of the project takes 3% of the time, and alloca
 Seed 40204357 of `-decisions` fails with "needless loss", at 059b89e3 too. One group of a new cluster took 1.3 s to be founded, so the regional cut counted it as out, and passed it by 42 ms. The other region was lost 41 ms after that, before the group's first request for its writes could be answered. So the shard lacked that region's last moments, and waited. It dropped its values when the simulated operator accepted the loss.
 
 That is the limit for a region that is lost while a group is out, and no answer was wrong. The check expects no such loss, since the run had no other fault. We left it as strict as it was.
+
+## A miss that named the wrong write
+
+In seed 40216954 of `-scopes`, at d59df9d8, one replica showed a fill a second after the healing, and two gave a miss. A miss names its key's two highest writes, so that their late copies cancel no fill. It looked for them only in each log's last two entries, and here those were copies. So it named a lower write, of which one more copy came. A lookup excused that by its name. A settled record has no name for it, and cancelled the fill. The third replica had yet to settle it. No row was stale.
+
+The miss now walks back for as long as a higher write may lie behind. `TestAMissNamesTheSecondHighestWriteHoweverManyCopiesFollowIt` fails without that.

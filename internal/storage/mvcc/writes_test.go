@@ -48,3 +48,16 @@ func TestACopyOfEitherOfTheLastTwoWritesLeavesAFillAlone(t *testing.T) {
 		}
 	}
 }
+
+// A settled record knows only its two highest writes by name. Had the miss named a lower one,
+// a late copy of that would cancel the fill only where it has settled.
+func TestAMissNamesTheSecondHighestWriteHoweverManyCopiesFollowIt(t *testing.T) {
+	version := func(n stamp.Time) stamp.Version { return stamp.Version{Time: longAgo + n} }
+	s := New(slab.NewOnHeap())
+	for i, n := range []stamp.Time{1, 2, 3, 1, 3} {
+		s.Add(stamped(0, longAgo+stamp.Time(i), Record{Version: version(n), Flags: Dead}))
+	}
+	if miss := s.Missed(keyspace.Hash(fare), fare, &Everything, 0); miss.Version != version(3) || miss.Replaced != version(2) {
+		t.Errorf("the miss names %v and %v", miss.Version, miss.Replaced)
+	}
+}
