@@ -51,3 +51,7 @@ With both peers restored, a shard still drops its older values if the third was 
 A drain gives up the witness, and so does a move that the map had ordered before the restore. If disks were put back without `--restored`, the group then knows of no lost history. Should the node start again with its old directory, its times can still explain the outage, and that history's sessions can read replaced values.
 
 Counting every such drain as a fork would close that. But after an ordinary reboot with one machine dead, a busy shard would then drop all its values. It was not built.
+
+The simulator shows the wrong answer in 15 of 21 timings. After only 50 ms of lost history the node need not return, since the audit's end forgives the first 0.65 s of the outage.
+
+We tried another rule: a group notes its absent node, and if that loses its place unheard, the times that waited for it stay refused for good. No value was dropped, and none of 140 timings gave a wrong answer. It has not been tested on real processes, and is not in this release.
