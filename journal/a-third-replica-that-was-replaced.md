@@ -46,12 +46,24 @@ With both peers restored, a shard still drops its older values if the third was 
 | A pair that is out of touch counts as destroyed. | 3 of 3 |
 | The founder leaves out its own watermark. | 3 of 3 |
 
-## Open
+## A witness that is given up
 
-A drain gives up the witness, and so does a move that the map had ordered before the restore. If disks were put back without `--restored`, the group then knows of no lost history. Should the node start again with its old directory, its times can still explain the outage, and that history's sessions can read replaced values.
+A drain gives up the witness, and so does a move that the map had ordered before the restore. The newcomer passed the audit, and a session of the lost history could then read the fare that it had replaced, in two ways:
 
-Counting every such drain as a fork would close that. But after an ordinary reboot with one machine dead, a busy shard would then drop all its values. It was not built.
+- The former holder started with its old directory, and the times at which it had served explained the outage. It also tells the pair how far they had come, which shows the fork, but not once they have restarted again.
+- The audit's end forgave the first 0.65 s of the outage. We had thought that the node must return, but after 50 ms of history the drain was enough.
 
-The simulator shows the wrong answer in 15 of 21 timings. After only 50 ms of lost history the node need not return, since the audit's end forgives the first 0.65 s of the outage.
+A group that goes on without its third replica now notes that node in its doubts. If the node loses its place before it is heard, the times that waited for its word stay refused. Another region may still vouch for them, or bring their writes back. What is left at the end of the audit is refused for good, whatever any node says later. Newcomers inherit all this, and journals keep it behind two more flags.
 
-We tried another rule: a group notes its absent node, and if that loses its place unheard, the times that waited for it stay refused for good. No value was dropped, and none of 140 timings gave a wrong answer. It has not been tested on real processes, and is not in this release.
+| option | verdict |
+| --- | --- |
+| Count every such drain as a fork. | After an ordinary reboot with one machine dead, a busy shard would drop all its values. |
+| Take times that would explain the outage for a fork. | So it would if the dead machine had merely stopped last. It also leaves the second way open. |
+| Ignore the times of a node that holds nothing. | It may hold other shards, or be added again. It too leaves the second way open. |
+| **Go on refusing what was refused during the wait.** | Chosen. The others were not built. |
+
+No value is dropped. The price is that a sound session with a time in that outage gets `LOST`, where the drain used to end its wait.
+
+The stories are in `drainedthird_test.go`. Without the rule, the lost session was answered in 15 of 21 timings. With it, in none of 140.
+
+A third node that starts empty under its old name still counts as heard. No node then knows of later writes, which is the [limit of undeclared restores](copied-journals.md#what-stays). The writer's own session was answered in 3 of 3 timings after 50 ms of history, and got `LOST` in 3 of 3 after 1 s. Refusing it would also refuse sound sessions after any reboot that loses one disk.

@@ -44,7 +44,8 @@ func (d *Doubts) Merge(more *wire.Doubts) {
 	d.Unwitnessed = d.Unwitnessed.Union(more.Unwitnessed...)
 	d.Known, d.Restarted = Earliest(d.Known, more.Known), Earliest(d.Restarted, more.Restarted)
 	d.Provisional, d.Copied, d.Unasked = d.Provisional || more.Provisional, d.Copied || more.Copied, d.Unasked || more.Unasked
-	d.Unproved = d.Unproved || more.Unproved
+	d.Unproved, d.Absent = d.Unproved || more.Unproved, cmp.Or(more.Absent, d.Absent)
+	d.Unheard, d.Forsaken = d.Unheard || more.Unheard, d.Forsaken.Union(more.Forsaken...)
 }
 
 // NoteCopied says that the journal which was replayed is a copy. The replica remembers
@@ -125,12 +126,20 @@ type Suspect struct {
 
 // EndAudit drops the doubts that the audit was to settle.
 func (g *Gate) EndAudit() {
-	g.Doubts, g.Unsaved = Doubts{Doubts: wire.Doubts{Outages: g.Doubts.Outages, Unasked: g.Doubts.Unasked}}, true
+	g.Doubts, g.Unsaved = Doubts{Doubts: wire.Doubts{Outages: g.Doubts.Outages, Forsaken: g.Doubts.Forsaken, Unasked: g.Doubts.Unasked}}, true
+}
+
+// GiveUpAbsent notes that the absent node has lost its place, and so will never be audited.
+func (g *Gate) GiveUpAbsent() {
+	g.Doubts.Absent, g.Doubts.Unheard, g.Unsaved = 0, true, true
 }
 
 // Pass notes that a node holds nothing that the group lacks.
 func (g *Gate) Pass(node topology.NodeID, watermark stamp.Time) {
 	g.Doubts.Passed = append(g.Doubts.Passed, node)
+	if node == g.Doubts.Absent {
+		g.Doubts.Absent, g.Unsaved = 0, true
+	}
 	g.VouchFrom(node, watermark)
 }
 
@@ -171,6 +180,9 @@ func (g *Gate) AddDoubts(more *wire.Doubts, ceiling stamp.Time) {
 		d.Passed, d.Suspects, d.AskedAt = nil, nil, 0
 	}
 	d.Merge(more)
+	if d.Absent == g.view.Self {
+		d.Absent = 0
+	}
 	d.Copied, g.Unsaved = copied, true
 }
 
@@ -178,11 +190,11 @@ func (g *Gate) AddDoubts(more *wire.Doubts, ceiling stamp.Time) {
 // indexes of the group's other replicas.
 func (g *Gate) ReviewDoubts(shard keyspace.Shard, peers [2]int) {
 	d := &g.Doubts
-	if len(d.Unwitnessed) == 0 && !d.Outages.Meets(g.ledger.Uptime.Intervals) && slices.Equal(d.Outages, g.Refused(g.home)) {
+	if len(d.Unwitnessed)+len(d.Forsaken) == 0 && !d.Outages.Meets(g.ledger.Uptime.Intervals) && slices.Equal(d.Outages, g.Refused(g.home)) {
 		return
 	}
 	d.Outages = d.Outages.Without(g.ledger.Uptime.Intervals...)
-	g.RefuseTimes(g.home, d.Outages.Union(g.awaitingAudit(shard, peers)...))
+	g.RefuseTimes(g.home, d.Outages.Union(g.awaitingAudit(shard, peers)...).Union(d.Forsaken...))
 }
 
 // awaitingAudit returns the times that no other group's uptime explains before the audit
@@ -192,7 +204,7 @@ func (g *Gate) awaitingAudit(shard keyspace.Shard, peers [2]int) stamp.Intervals
 	d := &g.Doubts
 	group := g.view.Map.Group(g.home, shard)
 	for _, j := range peers {
-		if d.Copied || !slices.Contains(d.Passed, group[j].Holder.Node) {
+		if d.Copied || d.Unheard || !slices.Contains(d.Passed, group[j].Holder.Node) {
 			return d.Unwitnessed
 		}
 	}

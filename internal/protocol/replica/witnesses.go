@@ -17,6 +17,7 @@ import (
 // That lets the group serve, and gives nothing up. The third replica may have the only copy of
 // later writes, and a newcomer in its place would pass the audit for it. So the group goes on
 // naming it, and the planner leaves it its place until it has been heard, or is drained.
+// If it loses the place unheard, the tokens that waited for its word are refused for good.
 
 // Witnesses are those whom a group has yet to hear from.
 type Witnesses struct {
