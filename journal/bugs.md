@@ -273,7 +273,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-loss-elsewhere](a-loss-elsewhere.md) | `LOST` for a session that needed nothing of it | open |
 | [many-restarts](many-restarts.md) | two lists of 16 | fixed |
 | [times-in-an-outage](times-in-an-outage.md) | honest times that a restarted group refused | open |
-| [a-third-replica-that-was-replaced](a-third-replica-that-was-replaced.md) | a rebuild that dropped the only copy of what a restore lacked | fixed |
+| [a-third-replica-that-was-replaced](a-third-replica-that-was-replaced.md) | a rebuild that dropped the only copy of what a restore lacked | fixed, but for a third node that starts empty |
 | [recovering-under-a-restored-map](recovering-under-a-restored-map.md) | groups that waited for good | fixed |
 | [a-loss-and-a-change-of-scope](a-loss-and-a-change-of-scope.md) | a miss in place of `LOST` | fixed; a needless `LOST` is open |
 | [a-dependent-that-was-not-yet-committed](a-dependent-that-was-not-yet-committed.md) | a write that an inquest missed | fixed |
