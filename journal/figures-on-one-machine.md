@@ -1,6 +1,6 @@
 # Figures on one machine
 
-Waypoint beside Valkey Cluster, on the booking workload of [the benchmark](laboratory.md#the-benchmark). Around a paused or killed node Waypoint's tail stays at tens of milliseconds, where Valkey's takes seconds, and six regions cost it little. In one healthy region the two are about level, as they are with stock clients on three nodes. [Scale](figures-on-sixty-machines.md) has figures from many machines.
+Waypoint beside Valkey Cluster, on the booking workload of [the benchmark](laboratory.md#the-benchmark). Around a paused or killed node Waypoint's tail is about a tenth of a second, where Valkey's takes seconds, and six regions cost it little. In one healthy region the two are about level, as they are with stock clients on three nodes. [Scale](figures-on-sixty-machines.md) has figures from many machines.
 
 ## Setup
 
@@ -12,6 +12,84 @@ Nine server processes share three cores: three replica sets against three Valkey
 | B | A 32-core AMD EPYC (family 26) virtual machine that was doing other work. The generator had 8 cores. |
 
 Each table names its commit. Like runs differ by up to half, so read a ratio within 20% of 1 as a tie. "Stolen" is the time that A's 32 processors, added up, waited for the host's.
+
+## At commit ada0e5a9
+
+**This commit is slower than the release, 6069996, and the cause is not known.** They took three turns with the first version and Valkey 9.1.0, on a quiet machine like A. Every run is shown, in order. The commands are in [the manual](../docs/performance.md#repeating-these-runs).
+
+Each build was driven by its own generator and Go client, so a difference includes theirs. Valkey was driven by 6069996's. The order was always Valkey, 6069996, 1232811, ada0e5a9, so an effect of that order is not ruled out. The first version's curve was stopped at 400,000, and it ran no `tail`.
+
+| seconds that the 32 cores, added up, waited for the host | turn 1 | turn 2 | turn 3 |
+| --- | --- | --- | --- |
+| ada0e5a9, in about 160 s, by the host's count | 0.42 | 0.55 | 0.74 |
+| the other three, in about 440 s, likewise | 3.78 | 1.87 | 1.95 |
+| of that, by `/proc/stat`: 6069996 | 0.97 | 0.25 | 0.44 |
+| 1232811 | 2.14 | 0.99 | 0.73 |
+| Valkey | 0.66 | 0.63 | 0.78 |
+
+With a fault, the p99 covers the 5 s around it.
+
+| booking p99, ms | ada0e5a9 | 6069996 | 1232811 | Valkey |
+| --- | --- | --- | --- | --- |
+| `curve`, 100,000 | 16.9; 15.5; 14.7 | 13.4; 13.5; 17.4 | 79.9; 65.0; 86.0 | 19.5; 13.4; 32.4 |
+| `curve`, 200,000 | 28.3; 22.0; 20.4 | 22.4; 18.4; 23.2 | 268.3; 156.7; 346.1 | 26.2; 18.9; 20.9 |
+| `curve`, 300,000 | 41.7; 41.7; 29.4 | 24.8; 23.2; 25.1 | 2,801.7; 419.8; 1,794.0 | 33.0; 23.6; 25.5 |
+| `curve`, 400,000 | 48.6; 55.0; 38.7 | 31.1; 28.7; 39.9 | 7,045.1; 1,237.0; 6,193.2 | 46.6; 28.0; 59.9 |
+| `curve`, 500,000 | 58.4; 74.2; 68.1 | 57.3; 44.8; 59.9 | | 107.0; 42.8; 45.1 |
+| `curve`, 600,000 | 96.8; 91.1; 104.4 | 77.8; 87.6; 92.2 | | 1,949.7; 98.3; 125.4 |
+| `tail`, 400,000: healthy | 48.1; 48.1; 77.8 | 47.6; 32.6; 42.2 | | 56.6; 46.6; 31.4 |
+| paused | 103.4; 74.2; 95.2 | 58.4; 52.5; 68.6 | | 2,244.6; 1,998.8; 1,810.4 |
+| killed | 85.5; 127.0; 141.3 | 76.3; 81.9; 110.6 | | 1,941.5; 1,531.9; 2,506.8 |
+| `tail`, nearest routing, 150,000: healthy | 63.5; 104.4; 189.4 | | | |
+| paused | 126.5; 203.8; 143.4 | | | |
+| killed | 157.7; 149.5; 202.8 | | | |
+| `stock`, three nodes | 17.3; 17.5; 16.8 | 19.5; 16.9; 18.6 | 26.4; 24.2; 23.8 | |
+| `stock`, nine nodes | 26.9; 28.7; 28.5 | 28.2; 25.9; 26.4 | 44.3; 39.9; 41.2 | 23.3; 18.6; 19.8 |
+
+| operations per server CPU-second, thousands | ada0e5a9 | 6069996 | 1232811 | Valkey |
+| --- | --- | --- | --- | --- |
+| `curve`, 100,000 | 44.8; 43.4; 44.9 | 45.4; 47.4; 44.9 | 35.8; 36.2; 35.5 | 44.7; 46.2; 43.9 |
+| `curve`, 200,000 | 75.4; 76.4; 79.1 | 78.2; 80.9; 75.9 | 71.1; 71.0; 69.9 | 73.3; 75.9; 73.6 |
+| `curve`, 300,000 | 105.9; 106.7; 110.1 | 111.9; 112.2; 111.2 | 96.5; 105.4; 103.3 | 103.6; 106.1; 105.0 |
+| `curve`, 400,000 | 140.4; 140.0; 141.5 | 143.3; 142.3; 138.8 | 87.0; 141.5; 96.8 | 138.0; 139.4; 138.7 |
+| `curve`, 500,000 | 169.4; 168.7; 169.9 | 171.4; 170.8; 169.3 | | 169.6; 172.4; 171.2 |
+| `curve`, 600,000 | 202.2; 202.3; 202.2 | 202.4; 202.4; 201.3 | | 202.9; 205.2; 205.1 |
+| `tail`, 400,000: healthy | 142.1; 141.6; 139.1 | 141.5; 143.2; 139.1 | | 138.9; 138.4; 137.7 |
+| paused | 145.1; 142.8; 143.2 | 143.8; 145.2; 140.0 | | 169.1; 162.1; 159.1 |
+| killed | 146.2; 145.1; 143.3 | 144.4; 147.6; 146.6 | | 158.8; 152.1; 161.6 |
+| `tail`, nearest routing, 150,000: healthy | 50.9; 53.0; 52.7 | | | |
+| paused | 53.1; 54.1; 53.5 | | | |
+| killed | 53.6; 52.8; 55.8 | | | |
+| `stock`, three nodes | 20.0; 19.3; 19.5 | 20.4; 20.7; 20.9 | 7.8; 8.7; 8.4 | |
+| `stock`, nine nodes | 8.2; 7.8; 8.0 | 8.3; 8.4; 8.3 | 3.6; 3.7; 3.7 | 20.8; 22.7; 20.9 |
+
+| `pipelines`, commands a second | ada0e5a9 | 6069996 | 1232811 | Valkey |
+| --- | --- | --- | --- | --- |
+| `SET`, 16 at a time | 12,908; 14,023; 12,294 | 14,612; 15,459; 12,724 | 2,872; 3,158; 3,143 | 41,131; 41,290; 40,558 |
+| `SET`, 128 at a time | 42,860; 47,726; 40,328 | 49,747; 51,561; 48,421 | 3,130; 3,207; 3,133 | 111,839; 115,108; 113,024 |
+| `DEL`, 128 at a time | 45,366; 48,558; 38,033 | 48,743; 52,117; 51,530 | 2,807; 2,991; 3,215 | 217,317; 220,310; 224,759 |
+
+No booking run had a wrong answer or an abort, and no build of Waypoint had a refusal or an error. Each run came within about 4,000 a second of its offered load, but for some in these rows:
+
+| run | done a second, thousands | bookings that the generator shed |
+| --- | --- | --- |
+| 1232811 at 300,000 | 275; 298; 296 | none |
+| 1232811 at 400,000 | 247; 404; 278 | 666; 0; 0 |
+| Valkey at 600,000 | 525; 604; 603 | none |
+| Valkey at 400,000, with a node killed | 397; 399; 382 | 0; 0; 414 |
+
+With a pause, Valkey had 948, 31,057 and 11,339 refusals, and 49,710, 49,181 and 34,401 other errors. With a kill it had 278,657, 204,481 and 304,577 errors.
+
+- **The tail is longer than 6069996's.** The median p99 is higher in eight of the nine rows with direct routing. It is 1.6 to 1.7 times as high at 300,000 and 400,000 on the curve, and around both faults. The ranges do not overlap at 300,000, around a pause or, narrowly, in the healthy `tail`. The size is uncertain: the healthy `tail` has the same load as the curve's 400,000, and gives 1.14 times.
+- **Pipelines are 12 to 14% slower**, and stock clients get 4 to 6% less from a CPU-second. Of those five rows, only the ranges for 16 `SET`s overlap.
+- **Work for each core with direct routing is level, but says little.** From 400,000 on, every side uses 2.8 to 3.0 of its three cores when healthy, but for Valkey's one overloaded run. The figure is then little more than the load divided by three.
+- **Nearest routing's healthy p99 was 64 to 189 ms**, against 43 to 54 [at 7b35bfb](#at-commit-7b35bfb). Those were not in turn, and 6069996 was not run so.
+
+### An earlier set, and the compiler's profile
+
+An earlier set at 9a75ea3c, before `default.pgo` was renewed, had only one calm turn. In it, that commit did 139,500 operations per CPU-second at 400,000, against 6069996's 147,300. At 600,000 its p99 was 668 ms, against 49.
+
+Commit 21689d66 then renewed `default.pgo`, on a busy, overloaded machine, so the profile may not match a calm one. The gap at 600,000 did not return in the set above. Other code changed too, and no run compared the two profiles on one commit, so that is not shown to be the profile's doing.
 
 ## Stock clients at commit a812fc7
 
