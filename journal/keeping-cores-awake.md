@@ -33,4 +33,6 @@ With 16 other cores of the same machine busy, no option passed. Awake cores then
 - Awake cores always have work, so `/proc/stat` now shows how busy the host is. That replaces the napping threads of the probe for calm.
 - The list of failures gives the stolen share of the busy cores' time. Smaller shares in older entries of this journal count idle cores too.
 
+With that, a full run of CI at 74968952 passed. Its timed tests took 18 minutes, of which two were waits for calm.
+
 The same wait falls on real users of a crowded host. A node does not spin to avoid it, since that would take a core from its neighbours all day.

@@ -47,8 +47,45 @@ At 2.5 million, 2c82b786 had a p99 of 5.2 s on another set. The median machine's
 
 [The door](the-door.md) was meant to save those wake-ups, and lost. Its set of machines had one that could not carry 500,000; that one was replaced before the door and the main line were compared.
 
+## On crowded hosts
+
+The machines for question 5 were the worst that we have had. At 500,000 a second, hosts took over 1.1 of the four cores from 16 of the 60, and up to 2.5. Each run below is the millions done a second, the booking's p50 / p99 in seconds, and the bookings aborted. No answer was wrong, and no node crashed.
+
+One turn ran on that set, with 76a0a3c8 as the new build. The load of 6069996's keys was cut off at 200 s.
+
+| offered | new | 6069996 |
+| --- | --- | --- |
+| 500,000 | 0.49, 0.49 / 6.8, 9 | 0.49, 0.67 / 7.4, 53 |
+| 1.5 million | 1.37, 0.80 / 7.5, 1,085 | 1.39, 0.98 / 11.4, 1,213 |
+| 2.5 million | 2.15, 1.02 / 8.9, 5,972 | 2.06, 1.44 / 10.8, 4,748 |
+| the same with `--roam` | 1.81, 2.93 / 16.4, 6,500 | not run |
+| 3.5 million | 2.71, 1.35 / 7.9, 8,632 | 2.34, 1.66 / 8.7, 1,588 |
+| 4.4 million | 2.60, 1.40 / 9.2, 4,151 | 2.30, 1.86 / 15.5, 3,496 |
+| and a machine is paused for 2 s | 2.54, 1.58 / 9.4, 10,567 | 2.06, 1.89 / 16.3, 3,991 |
+| and a machine is killed | 2.63, 1.36 / 9.6, 6,081 | 2.29, 1.69 / 14.7, 6,175 |
+
+We replaced the 13 machines that had lost the most, once, and ran three turns with ada0e5a9. The worst machine of each run still lost 1.4 to 2.5 cores, and the median one 0.2 to 0.6.
+
+| offered | new | 6069996 |
+| --- | --- | --- |
+| 500,000 | 0.50, 0.33 / 1.8, 0; 0.50, 0.33 / 1.5, 0; 0.50, 0.39 / 2.6, 0 | 0.50, 0.45 / 2.0, 0; 0.50, 0.44 / 2.9, 0; 0.50, 0.54 / 4.6, 0 |
+| 1.5 million | 1.49, 0.61 / 2.2, 0; 1.45, 0.56 / 3.5, 75; 1.46, 0.60 / 3.2, 0 | 1.49, 0.66 / 4.1, 0; 1.48, 0.70 / 7.0, 150; 1.43, 0.88 / 11.5, 257 |
+| 2.5 million | 2.39, 0.75 / 2.6, 0; 2.32, 0.77 / 4.0, 38; 2.27, 0.87 / 3.5, 1 | 2.23, 1.06 / 10.6, 3,334; 2.32, 1.02 / 5.6, 607; 2.11, 1.29 / 12.8, 2,292 |
+| the same with `--roam` | 2.18, 1.94 / 12.6, 4,863; 2.06, 1.33 / 16.6, 5,551; 2.02, 2.06 / 15.5, 6,916 | 1.88, 1.91 / 15.7, 4,067; 1.66, 3.44 / 17.8, 12,066; not run |
+| 3.5 million | 2.86, 1.04 / 5.1, 4; 2.90, 1.11 / 5.4, 31; 2.45, 1.35 / 8.9, 571 | 2.64, 1.36 / 9.2, 362; 2.37, 1.38 / 14.5, 10,169; 2.26, 1.56 / 14.2, 14,266 |
+| 4.4 million | 3.33, 1.29 / 4.7, 125; 2.68, 1.43 / 7.2, 1,958; 2.43, 1.48 / 10.2, 9,828 | 2.93, 1.35 / 9.4, 996; 2.59, 1.47 / 11.7, 5,247; lost |
+| and a machine is paused for 2 s | 3.16, 1.29 / 5.9, 353; 2.82, 1.50 / 8.3, 7,221; 2.63, 1.48 / 8.4, 3,383 | 2.63, 1.39 / 4.4, 8; 2.57, 1.45 / 11.4, 5,360; lost |
+| and a machine is killed | 3.08, 1.34 / 11.7, 2,815; 2.82, 1.39 / 11.9, 4,371; 2.82, 1.39 / 12.6, 7,933 | 3.07, 1.45 / 11.7, 675; 2.50, 1.66 / 16.1, 7,381; lost |
+
+From 2.5 million on, up to three generators of the new build gave no record, and up to twelve of 6069996. They are probably those of the slowest machines, so the true figures are worse.
+
+The new build's p99 was shorter in every healthy pair, by 1.1 to 4 times. The p99 around a fault was 0.7 to 1.3 times that just before it, but that says little: bookings were aborted without any fault. The worst figure is `--roam`, where a booking meets most machines of its region, and so nearly always a starved one.
+
+These machines could not carry 4.4 million for 8 s. So we did not repeat the run of 60 s or the doubled load, and did not wipe a machine or kill a relay. Question 5 is still open for sound machines.
+
 ## What went wrong
 
+- **We gave the machines back before checking the last fetch.** It had left out 35 of them, so three runs of 6069996 are lost.
 - **Nodes crashed beside that machine.** A trunk gave up its last lane during a recovery, and then used the session that had ended with it. That is fixed.
 - **Six runs of 6069996 are void.** Its generator has no `--roam`, so we used the new one on values that the old one had loaded. Their headers differ, and each called the other's values corrupt. So there is no figure of 6069996 with `--roam`, or with a paused machine.
 - **Each machine killed its nodes as soon as its own generator had ended.** In a turn's last run, that aborted 7 to 100 bookings of other machines. All had begun in the last two seconds, and the sampled errors were in regions with no fault. The runs with a paused or killed machine were last, so they aborted those and no others. Earlier counts of aborts in a last run, as in [the door](the-door.md) and [a sudden peak](a-sudden-peak.md), may include as many.
