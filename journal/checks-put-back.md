@@ -42,3 +42,9 @@ That is the limit for a region that is lost while a group is out, and no answer 
 In seed 40216954 of `-scopes`, at d59df9d8, one replica showed a fill a second after the healing, and two gave a miss. A miss names its key's two highest writes, so that their late copies cancel no fill. It looked for them only in each log's last two entries, and here those were copies. So it named a lower write, of which one more copy came. A lookup excused that by its name. A settled record has no name for it, and cancelled the fill. The third replica had yet to settle it. No row was stale.
 
 The miss now walks back for as long as a higher write may lie behind. `TestAMissNamesTheSecondHighestWriteHoweverManyCopiesFollowIt` fails without that.
+
+## An unused key whose write awaits its past
+
+Seed 42021766 of `-scopes`, at edc0de55, failed with "A4 takes k9 for unused, after w19". A session wrote in region B, which was lost before the key's shard in A had that write. The session then made w19 in A. The run had the simulator's switch `OverlookCuts`, so A acknowledged w19 without its past: it needs B's time 1071723, and the shard had 1058326. No read may show such a write, so `WP.LOAD ... UNUSED` found no history and gave a ticket.
+
+That ticket has not seen the write, so its row loses if the write ever becomes visible, as it does to a write from behind a cut. The check of plain reads allows for such writes under that switch. The check of unused keys makes a plain read too, but did not.
