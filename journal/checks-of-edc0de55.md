@@ -12,7 +12,7 @@ One 32-core machine ran these at the same time as CI's untimed tests, while its 
 
 | seed | verdict |
 | --- | --- |
-| 42021766 `-scopes` | A node takes a written key for unused. See [the checks put back](checks-put-back.md). |
+| 42021766 `-scopes` | A node takes a written key for unused. [The check is at fault](checks-put-back.md#an-unused-key-whose-write-awaits-its-past). |
 | 42072947 `-scopes` | "Needless loss": a node has given up a shard's values. It was not traced. |
 | 42084648 | A write was needlessly refused during an outage. It was not traced. |
 
@@ -26,3 +26,7 @@ One 32-core machine ran these at the same time as CI's untimed tests, while its 
 
 - `TestOneReadCannotFillMemory` takes any error of its first `SET` for a failure, and got `MASTERDOWN`. It failed two of three more runs under that load, and passed once the simulator was stopped.
 - In `TestSlowHandlerHoldsTheSenderBack`, the link's session had ended by the time that the test looked into it, after 38 s. We infer that it had timed out.
+
+## The recorded check
+
+The [independent check](checking-decisions-and-barriers.md) ran again on the same code, on three cores for each cluster, with 16 to 18% stolen. Through 27 faults and 41,217 acknowledged writes, no write was lost, no answer was wrong, no seat was held twice and no call aborted. Replicas converged within 0.1 s. But 62 of 55,938 reads were late, the worst at 255 ms, and three refusals had no excuse. Those were not traced.
