@@ -12,7 +12,7 @@ One 32-core machine ran these at the same time as CI's untimed tests, while its 
 
 | seed | verdict |
 | --- | --- |
-| 42021766 `-scopes` | A node takes a written key for unused. [The check is at fault](checks-put-back.md#an-unused-key-whose-write-awaits-its-past). |
+| 42021766 `-scopes` | A node takes a written key for unused. [The check is probably at fault](checks-put-back.md#an-unused-key-whose-write-awaits-its-past). |
 | 42072947 `-scopes` | "Needless loss": a node has given up a shard's values. It was not traced. |
 | 42084648 | A write was needlessly refused during an outage. It was not traced. |
 
@@ -26,6 +26,8 @@ One 32-core machine ran these at the same time as CI's untimed tests, while its 
 
 - `TestOneReadCannotFillMemory` takes any error of its first `SET` for a failure, and got `MASTERDOWN`. It failed two of three more runs under that load, and passed once the simulator was stopped.
 - In `TestSlowHandlerHoldsTheSenderBack`, the link's session had ended by the time that the test looked into it, after 38 s. We infer that it had timed out.
+
+`TestLongLinkHeals` was also inconclusive in that run of CI. It converged in 1.15 s, of which the machine stalled for 0.34, while other work ran beside it.
 
 ## The recorded check
 

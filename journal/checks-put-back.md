@@ -47,4 +47,4 @@ The miss now walks back for as long as a higher write may lie behind. `TestAMiss
 
 Seed 42021766 of `-scopes`, at edc0de55, failed with "A4 takes k9 for unused, after w19". A session wrote in region B, which was lost before the key's shard in A had that write. The session then made w19 in A. The run had the simulator's switch `OverlookCuts`, so A acknowledged w19 without its past: it needs B's time 1071723, and the shard had 1058326. No read may show such a write, so `WP.LOAD ... UNUSED` found no history and gave a ticket.
 
-That ticket has not seen the write, so its row loses if the write ever becomes visible, as it does to a write from behind a cut. The check of plain reads allows for such writes under that switch. The check of unused keys makes a plain read too, but did not.
+That ticket has not seen the write, so its row should lose if the write ever becomes visible, as it does to a write from behind a cut. That is reasoning alone: a story that was meant to show it had its row skipped instead. The check of plain reads allows for such writes under that switch. The check of unused keys makes a plain read too, but did not.
