@@ -32,7 +32,7 @@
 //
 //	what it needs of its replica     replica
 //	claim, propose and publish       decider, turn
-//	one batch                        batch, cell
+//	one batch                        batch, cell, watch, result
 //	calls and their answers          call, answers
 //	finding a receipt                index
 //	moves of a home, and losses      homes
