@@ -33,10 +33,13 @@ type multi struct {
 // held returns about how much memory a transaction takes, or zero if it is trivial or nil.
 func (m *multi) held() int {
 	const bytesPerKey = 128
-	if m == nil || m.bytes+m.keys*bytesPerKey <= trivialBytes {
+	if m == nil {
 		return 0
 	}
-	return m.bytes + m.oneKey.bytes + m.keys*bytesPerKey
+	if bytes := m.bytes + m.oneKey.bytes + m.keys*bytesPerKey; bytes > trivialBytes {
+		return bytes
+	}
+	return 0
 }
 
 // queued is a command of a run of writes, or of a transaction. There it owns its bytes.

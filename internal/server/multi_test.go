@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
@@ -106,5 +107,15 @@ func TestADeadlineThatHasPassedDeletesAnAbsentKey(t *testing.T) {
 		}
 		c.Do("WP.FILL", key, "stale", string(miss.Elems[0].Text), string(miss.Elems[2].Text))
 		c.Expect("GET "+key, "_")
+	}
+}
+
+func TestAQueuedScriptCountsAsHeld(t *testing.T) {
+	var m multi
+	m.oneKey.add([]byte("k"), func() ([]byte, error) {
+		return keycmd.EncodeScript(nil, []byte("return 1"), [][]byte{make([]byte, keycmd.MaxValueBytes)}, false)
+	})
+	if held := m.held(); held < keycmd.MaxValueBytes {
+		t.Errorf("it holds %d bytes", held)
 	}
 }

@@ -21,7 +21,7 @@ var baseLibrary = map[string]function{
 	"next":         (*machine).nextEntry,
 	"pairs":        func(m *machine) int { return m.iterate((*machine).nextEntry, m.CheckTable(1), lua.LNil) },
 	"ipairs":       func(m *machine) int { return m.iterate((*machine).nextElement, m.CheckTable(1), lua.LNumber(0)) },
-	"getmetatable": func(m *machine) int { return m.give(m.GetMetatable(m.CheckAny(1))) },
+	"getmetatable": (*machine).getMetatable,
 	"setmetatable": (*machine).setMetatable,
 	"rawequal":     func(m *machine) int { return m.give(lua.LBool(m.CheckAny(1) == m.weighedArg(2))) },
 	"rawget":       func(m *machine) int { return m.give(m.CheckTable(1).RawGet(m.weighedArg(2))) },
@@ -167,6 +167,13 @@ func (m *machine) nextElement() int {
 		return m.give(lua.LNumber(i), value)
 	}
 	return 0
+}
+
+func (m *machine) getMetatable() int {
+	if m.CheckAny(1).Type() == lua.LTString {
+		m.global("string")
+	}
+	return m.give(m.GetMetatable(m.Get(1)))
 }
 
 func (m *machine) setMetatable() int {

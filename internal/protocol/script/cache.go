@@ -5,6 +5,7 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -14,7 +15,7 @@ import (
 const (
 	// MaxSourceBytes bounds the time to compile a script, for which a node's other calls wait.
 	MaxSourceBytes = 32 << 10
-	// cacheBytes bounds the sources in a cache. Each counts as entryBytes more.
+	// cacheBytes bounds what is in a cache. Each entry counts as entryBytes more.
 	cacheBytes = 4 << 20
 	entryBytes = 256
 	chunkName  = "user_script"
@@ -60,19 +61,33 @@ func (c *cache[T]) add(key string, e cached[T]) {
 // programs has compiled scripts by their sources. They never change, so a process's machines share them.
 var programs cache[*lua.FunctionProto]
 
-func compile(source []byte) (*lua.FunctionProto, error) {
+// compile also reports whether it has had to translate the source.
+func compile(source []byte) (_ *lua.FunctionProto, translated bool, _ error) {
 	if len(source) > MaxSourceBytes {
-		return nil, fmt.Errorf("ERR a script of %d bytes is over the limit of %d", len(source), MaxSourceBytes)
+		return nil, false, fmt.Errorf("ERR a script of %d bytes is over the limit of %d", len(source), MaxSourceBytes)
 	}
 	if program, ok := programs.get(source); ok {
-		return program, nil
+		return program, false, nil
 	}
 	program, err := translate(source)
 	if err != nil {
-		return nil, fmt.Errorf("ERR Error compiling script (new function): %.256s", strings.Join(strings.Fields(err.Error()), " "))
+		return nil, true, fmt.Errorf("ERR Error compiling script (new function): %.256s", strings.Join(strings.Fields(err.Error()), " "))
 	}
-	programs.put(source, program, len(source))
-	return program, nil
+	programs.put(source, program, len(source)+trim(program))
+	return program, true, nil
+}
+
+// trim frees the spare room that the compiler leaves in each function, and returns about how many bytes remain.
+func trim(f *lua.FunctionProto) int {
+	const functionBytes, instructionBytes, namedBytes = 1024, 16, 96
+	f.Code, f.DbgSourcePositions, f.DbgCalls = slices.Clone(f.Code), slices.Clone(f.DbgSourcePositions), slices.Clone(f.DbgCalls)
+	f.Constants, f.FunctionPrototypes = slices.Clone(f.Constants), slices.Clone(f.FunctionPrototypes)
+	f.DbgLocals, f.DbgUpvalues = slices.Clone(f.DbgLocals), slices.Clone(f.DbgUpvalues)
+	size := functionBytes + instructionBytes*len(f.Code) + namedBytes*(len(f.Constants)+len(f.DbgCalls)+len(f.DbgLocals)+len(f.DbgUpvalues))
+	for _, inner := range f.FunctionPrototypes {
+		size += trim(inner)
+	}
+	return size
 }
 
 func translate(source []byte) (program *lua.FunctionProto, err error) {
@@ -99,7 +114,7 @@ type Library struct{ sources cache[[]byte] }
 
 // Load adds a script, if it compiles. An error's text is fit for a reply.
 func (l *Library) Load(source []byte) (digest []byte, err error) {
-	if _, err := compile(source); err != nil {
+	if _, _, err := compile(source); err != nil {
 		return nil, err
 	}
 	if digest = Digest(source); l.Source(digest) == nil {

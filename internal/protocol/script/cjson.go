@@ -14,6 +14,7 @@ func (m *machine) openJSON() *lua.LTable {
 		"encode": func(m *machine) int { return m.give(m.newString(m.appendJSON(nil, m.CheckAny(1), 0))) },
 		"decode": (*machine).decodeJSON,
 	})
+	m.null = m.NewUserData()
 	library.RawSetString("null", m.null)
 	return library
 }

@@ -15,8 +15,7 @@ const (
 	opSpread    = "(...)"
 	opMade      = "(made)"
 	opField     = "(field)"
-	opPlace     = "(place)"
-	opPlaced    = "(placed)"
+	opAssign    = "(=)"
 	opSetGlobal = "(global)"
 )
 
@@ -30,14 +29,8 @@ var operators = map[string]function{
 	opArithmetic("%"): arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
 	opArithmetic("^"): arithmetic("__pow", math.Pow),
 
-	opConcat: (*machine).concat,
-	opPlace:  (*machine).place,
-	opPlaced: func(m *machine) int {
-		if m.placed == nil {
-			return 0
-		}
-		return m.give(m.placed)
-	},
+	opConcat:    (*machine).concat,
+	opAssign:    (*machine).assign,
 	opSetGlobal: func(m *machine) int { return m.fail(readOnly) },
 	opLength: func(m *machine) int {
 		switch v := m.Get(1).(type) {
@@ -129,16 +122,26 @@ func (m *machine) metamethod(name, verb string, firstIsGood bool) int {
 	return m.fail("attempt to %s a %s value", verb, a.Type())
 }
 
-// place precedes an assignment to a table's key, and to any table that __newindex passes it to.
-func (m *machine) place() int {
-	key := m.Get(2)
-	t, ok := m.Get(1).(*lua.LTable)
-	for i := 0; ok && i < lua.MaxTableGetLoop; i++ {
-		m.prepare(t, key)
-		t, ok = m.GetMetaField(t, "__newindex").(*lua.LTable)
+// assign is t[key] = value, which follows __newindex. The machine's own instruction would neither check nor pay.
+func (m *machine) assign() int {
+	target, key, value := m.Get(1), m.Get(2), m.Get(3)
+	for range lua.MaxTableGetLoop {
+		t, isTable := target.(*lua.LTable)
+		handler := m.GetMetaField(target, "__newindex")
+		switch {
+		case isTable && (handler == lua.LNil || t.RawGet(key) != lua.LNil):
+			m.set(t, key, value)
+			return 0
+		case handler == lua.LNil:
+			return m.fail("attempt to index a %s value", target.Type())
+		}
+		if m.spend(valueWork + weight(key)); handler.Type() == lua.LTFunction {
+			m.call(handler, target, key, value)
+			return 0
+		}
+		target = handler
 	}
-	m.placed = key
-	return m.give(m.Get(1))
+	return m.fail("loop in settable")
 }
 
 // wear is what makes a table slow to measure or to walk: the machine never closes the gaps in one.
@@ -147,10 +150,12 @@ type wear struct {
 	holes int
 	// walked is the last key that next gave.
 	walked lua.LValue
+	// shrunk says that its array has become shorter.
+	shrunk bool
 }
 
-// prepare checks and pays for a write to a table.
-func (m *machine) prepare(t *lua.LTable, key lua.LValue) {
+// set is rawset. It checks and pays for the write.
+func (m *machine) set(t *lua.LTable, key, value lua.LValue) {
 	m.spend(valueWork + weight(key))
 	switch index := arrayIndex(key); {
 	case m.frozen[t]:
@@ -165,9 +170,10 @@ func (m *machine) prepare(t *lua.LTable, key lua.LValue) {
 		m.spend(gap * holeWork)
 		m.wearOut(t, gap)
 	}
+	m.RawSet(t, key, value)
 }
 
-func (m *machine) wearOut(t *lua.LTable, holes int) {
+func (m *machine) wearOut(t *lua.LTable, holes int) *wear {
 	w := m.worn[t]
 	if w == nil {
 		if w = new(wear); m.worn == nil {
@@ -176,12 +182,7 @@ func (m *machine) wearOut(t *lua.LTable, holes int) {
 		m.worn[t] = w
 	}
 	w.holes += holes
-}
-
-// set is rawset.
-func (m *machine) set(t *lua.LTable, key, value lua.LValue) {
-	m.prepare(t, key)
-	m.RawSet(t, key, value)
+	return w
 }
 
 func (m *machine) length(t *lua.LTable) int {
@@ -193,9 +194,16 @@ func (m *machine) length(t *lua.LTable) int {
 
 // next returns the entry after a key. Each walk pays once for the table's holes.
 func (m *machine) next(t *lua.LTable, key lua.LValue) (next, value lua.LValue) {
-	next, value = t.Next(key)
+	w, after := m.worn[t], key
+	// From a place past the array's end, the machine would skip the first of the other fields.
+	if i := arrayIndex(key); w != nil && w.shrunk && i > 0 && t.RawGetInt(i) == lua.LNil {
+		if after = lua.LNumber(min(i, m.length(t))); after == lua.LNumber(0) {
+			after = lua.LNil
+		}
+	}
+	next, value = t.Next(after)
 	m.spend(valueWork + weight(key) + weight(next))
-	if w := m.worn[t]; w != nil {
+	if w != nil {
 		if key == lua.LNil || key != w.walked {
 			m.spend(w.holes * holeWork)
 		}

@@ -198,18 +198,42 @@ func (r *rewriter) statement(stmt ast.Stmt) []ast.Stmt {
 	return []ast.Stmt{stmt}
 }
 
-// assign makes an assignment compute all its values first. The compiler would use the variables as scratch space.
+// assign computes an assignment's tables, keys and values, and then stores the values from right to left, as
+// Lua does. The compiler would use the variables as scratch space.
 func (r *rewriter) assign(s *ast.AssignStmt) ast.Stmt {
-	for i := range s.Lhs {
-		s.Lhs[i] = r.target(s.Lhs[i])
-	}
 	r.exprs(s.Rhs)
-	if len(s.Lhs)+len(s.Rhs) > 2 {
-		s.Rhs = []ast.Expr{spread(s, s.Rhs...)}
-	} else if target, ok := s.Lhs[0].(*ast.IdentExpr); ok {
-		return at(s, &ast.DoBlockStmt{Stmts: []ast.Stmt{temporary(s, s.Rhs[0]), assignment(s, target, variable(s, temporaryName))}})
+	if e, ok := s.Lhs[0].(*ast.AttrGetExpr); ok && len(s.Lhs)+len(s.Rhs) == 2 {
+		return at(s, &ast.FuncCallStmt{Expr: operate(s, opAssign, r.expr(e.Object), r.expr(e.Key), s.Rhs[0])})
 	}
-	return s
+	operands, values := at(s, &ast.LocalAssignStmt{}), at(s, &ast.LocalAssignStmt{Exprs: s.Rhs})
+	if len(s.Lhs)+len(s.Rhs) > 2 {
+		values.Exprs = []ast.Expr{spread(s, s.Rhs...)}
+	}
+	name := func(in *ast.LocalAssignStmt) ast.Expr {
+		in.Names = append(in.Names, fmt.Sprint(temporaryName, len(operands.Names)+len(values.Names)))
+		return variable(s, in.Names[len(in.Names)-1])
+	}
+	operand := func(e ast.Expr) ast.Expr {
+		operands.Exprs = append(operands.Exprs, single(r.expr(e)))
+		return name(operands)
+	}
+	var stmts []ast.Stmt
+	for _, target := range s.Lhs {
+		e, indexed := target.(*ast.AttrGetExpr)
+		switch v, _ := target.(*ast.IdentExpr); {
+		case indexed:
+			stmts = append(stmts, at(s, &ast.FuncCallStmt{Expr: operate(s, opAssign, operand(e.Object), operand(e.Key), name(values))}))
+		case v != nil && r.isLocal(v.Value):
+			stmts = append(stmts, assignment(s, r.expr(v), name(values)))
+		default:
+			stmts = append(stmts, at(s, &ast.FuncCallStmt{Expr: operate(s, opSetGlobal, name(values))}))
+		}
+	}
+	if stmts = append(stmts, values); len(operands.Names) > 0 {
+		stmts = append(stmts, operands)
+	}
+	slices.Reverse(stmts)
+	return at(s, &ast.DoBlockStmt{Stmts: stmts})
 }
 
 func (r *rewriter) declaration(s *ast.LocalAssignStmt) []ast.Stmt {
@@ -221,18 +245,6 @@ func (r *rewriter) declaration(s *ast.LocalAssignStmt) []ast.Stmt {
 	}
 	r.exprs(s.Exprs)
 	return append([]ast.Stmt{s}, r.declare(s, s.Names)...)
-}
-
-// target rewrites what is assigned to. t[k] becomes place(t, k)[placed()].
-func (r *rewriter) target(expr ast.Expr) ast.Expr {
-	if e, ok := expr.(*ast.AttrGetExpr); ok {
-		e.Object, e.Key = operate(e, opPlace, r.expr(e.Object), r.expr(e.Key)), operate(e, opPlaced)
-		return e
-	}
-	if e, ok := expr.(*ast.IdentExpr); ok && !r.isLocal(e.Value) {
-		return at(e, &ast.AttrGetExpr{Object: operate(e, opSetGlobal), Key: operate(e, opPlaced)})
-	}
-	return r.expr(expr)
 }
 
 func (r *rewriter) exprs(all []ast.Expr) {

@@ -9,7 +9,8 @@
 //   - The libraries are this package's own, and pay as they go: base, tables, strings, pattern, format, numbers,
 //     redis, cjson and cmsgpack. None reaches a file, a process, the network or a clock.
 //
-// Nothing outlasts a run, since the globals and the libraries are read-only.
+// Nothing outlasts a run: each has a new machine, with globals and libraries of its own. Runs share
+// only compiled programs, which no Lua value refers to.
 package script
 
 import (
@@ -28,6 +29,8 @@ const (
 	stepWork  = 15
 	callWork  = 50
 	valueWork = 50
+	// copyWork is for moving a value on the stack.
+	copyWork = 4
 	// fieldWork is for an entry outside a table's array, and holeWork for a gap within it.
 	fieldWork = 300
 	holeWork  = 30
@@ -36,6 +39,8 @@ const (
 	numberWork = 200
 	// errorWork is for the traceback that the machine makes.
 	errorWork = 50_000
+	// machineWork is for a new machine.
+	machineWork = 15_000
 )
 
 const (
@@ -46,6 +51,8 @@ const (
 	maxReplyNesting = 12
 	// maxResults is how many values one call may return, as in Lua.
 	maxResults = 8000
+	// maxRegisters is how many values a function's own variables can take up.
+	maxRegisters = 256
 )
 
 func init() {
@@ -53,10 +60,10 @@ func init() {
 	lua.MaxArrayIndex = 1 << 18
 }
 
-// Interpreter implements keycmd.Interpreter. The zero Interpreter is ready, and runs one script at a time.
-type Interpreter struct{ machine *machine }
+// Interpreter implements keycmd.Interpreter. It has no state.
+type Interpreter struct{}
 
-// machine is a Lua state, and the context that meters it.
+// machine is the Lua state of one run, and the context that meters it.
 type machine struct {
 	*lua.LState
 	// frozen has the globals and the libraries.
@@ -65,17 +72,11 @@ type machine struct {
 	// words and reply are scratch space for commands.
 	words [][]byte
 	reply keycmd.Reply
-	run
-}
 
-// run is what a machine knows of the script in hand.
-type run struct {
 	script keycmd.Script
 	// fatal is the error that ends it, which it cannot catch.
 	fatal error
-	// placed is the key of the assignment that is being made.
-	placed lua.LValue
-	worn   map[*lua.LTable]*wear
+	worn  map[*lua.LTable]*wear
 	// metatables bounds how many tables one instruction may search.
 	metatables map[*lua.LTable]bool
 	random     *rand.Rand
@@ -84,33 +85,19 @@ type run struct {
 // A function takes its arguments from the machine's stack, and returns how many results it has pushed.
 type function = func(m *machine) int
 
-func newMachine() *machine {
-	m := &machine{frozen: map[*lua.LTable]bool{}, LState: lua.NewState(lua.Options{
-		SkipOpenLibs: true, CallStackSize: maxDepth, RegistrySize: 256, RegistryGrowStep: 1024, RegistryMaxSize: 4 * maxResults,
+func newMachine(s keycmd.Script) *machine {
+	m := &machine{script: s, frozen: map[*lua.LTable]bool{}, LState: lua.NewState(lua.Options{
+		SkipOpenLibs: true, CallStackSize: maxDepth, MinimizeStackMemory: true,
+		RegistrySize: 128, RegistryGrowStep: 1024, RegistryMaxSize: 4 * maxResults,
 	})}
-	m.null = m.NewUserData()
 	m.SetContext(meter{context.Background(), m})
-	globals := m.G.Global
-	m.define(globals, baseLibrary)
-	m.define(globals, operators)
-	globals.RawSetString("_G", globals)
-	globals.RawSetString("table", m.define(m.NewTable(), tableLibrary))
-	globals.RawSetString("string", m.openStrings())
-	globals.RawSetString("math", m.openMath())
-	globals.RawSetString("bit", m.define(m.NewTable(), bitLibrary))
-	globals.RawSetString("cjson", m.openJSON())
-	globals.RawSetString("cmsgpack", m.define(m.NewTable(), msgpackLibrary))
-	globals.RawSetString("redis", m.openRedis())
-	globals.RawSetString("server", globals.RawGetString("redis"))
-	globals.RawSetString("_VERSION", lua.LString(lua.LuaVersion))
-	globals.Metatable = m.define(m.NewTable(), map[string]function{"__index": func(m *machine) int {
-		return m.fail("Script attempted to access nonexistent global variable '%.64s'", m.describe(m.Get(2)))
-	}})
+	m.openGlobals()
 	return m
 }
 
 // define puts functions in a table, and freezes it.
 func (m *machine) define(t *lua.LTable, functions map[string]function) *lua.LTable {
+	m.spend(tableWork + len(functions)*fieldWork)
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
 		t.RawSetString(name, m.wrap(functions[name]))
 	}
@@ -131,8 +118,9 @@ type meter struct {
 	*machine
 }
 
+// Done charges for the worst that the instruction may do: search a chain of metatables, or copy a long list of results.
 func (m meter) Done() <-chan struct{} {
-	m.spend(stepWork * (1 + 2*min(len(m.metatables), lua.MaxTableGetLoop)))
+	m.spend(stepWork*(1+2*min(len(m.metatables), lua.MaxTableGetLoop)) + copyWork*max(m.GetTop()-maxRegisters, 0))
 	return nil
 }
 
@@ -163,30 +151,24 @@ func (m *machine) give(results ...lua.LValue) int {
 }
 
 // Run implements keycmd.Interpreter. As in Redis, a script's own error leaves its earlier writes standing.
-func (in *Interpreter) Run(dst keycmd.Reply, s keycmd.Script) (keycmd.Reply, error) {
-	program, err := compile(s.Source)
+func (*Interpreter) Run(dst keycmd.Reply, s keycmd.Script) (keycmd.Reply, error) {
+	program, translated, err := compile(s.Source)
+	if translated {
+		s.Compiled()
+	}
 	if err != nil {
 		return dst, err
 	}
-	if in.machine == nil {
-		in.machine = newMachine()
-	}
-	m, reply := in.machine, dst
-	m.run = run{script: s}
+	m, reply := newMachine(s), dst
 	m.Push(m.NewFunction(func(*lua.LState) int {
-		m.G.Global.RawSetString("KEYS", m.list(s.Keys))
-		m.G.Global.RawSetString("ARGV", m.list(s.Args))
+		m.spend(machineWork)
 		reply = m.appendReply(dst, m.call(m.NewFunctionFromProto(program)), 0)
 		return 0
 	}))
 	if err := m.PCall(0, 0, nil); err != nil {
 		reply = dst.Error(failure(err, s.Source))
 	}
-	err, m.run = m.fatal, run{}
-	if err != nil || cap(m.reply) > keycmd.MaxValueBytes/8 {
-		in.machine = nil // it may hold much memory
-	}
-	return reply, err
+	return reply, m.fatal
 }
 
 // call returns a function's first result.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	lua "github.com/yuin/gopher-lua"
+
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -55,7 +57,9 @@ var runaways = map[string]string{
 	"inheritance": `local t = {x = 1} for i = 1, 90 do t = setmetatable({y = 1}, {__index = t}) end while t.x do end`,
 	"json":        `local t = {} for i = 1, 60 do t = {t, t} end return cjson.encode(t)`,
 	"msgpack":     `local t = {} for i = 1, 60 do t = {t, t} end return cmsgpack.pack(t)`,
-	"commands":    long + `redis.call("SET", KEYS[1], s) while true do redis.call("APPEND", KEYS[1], "") end`,
+	"late __newindex": `local t, mt = {}, {} t[250000] = 1 t[250000] = nil setmetatable(t, mt)
+		while true do mt.__newindex = nil t[250000] = (function() mt.__newindex = {mt.__newindex} end)() end`,
+	"commands": long + `redis.call("SET", KEYS[1], s) while true do redis.call("APPEND", KEYS[1], "") end`,
 }
 
 func TestARunawayScriptIsStoppedAndChangesNothing(t *testing.T) {
@@ -137,5 +141,99 @@ func BenchmarkRunaway(b *testing.B) {
 func BenchmarkRateLimit(b *testing.B) {
 	for r := newRunner(); b.Loop(); {
 		eval(r, `local n = redis.call("INCR", KEYS[1]) if n == 1 then redis.call("PEXPIRE", KEYS[1], ARGV[1]) end return {n, redis.call("PTTL", KEYS[1])}`)
+	}
+}
+
+// Each of these does, in a few instructions, what takes milliseconds.
+func TestWhatTakesLongIsCounted(t *testing.T) {
+	for name, source := range map[string]string{
+		"wrong type": `for i = 1, 9 do redis.pcall("HINCRBYFLOAT", KEYS[1], "f", "1e-4900") end`,
+		"bad PUT":    `local bad = "\255\255\63" .. ("\0"):rep(1e6) for i = 1, 3 do redis.pcall("PUT", KEYS[1], "zset", bad) end`,
+		"digits":     `local n = "0." .. ("1"):rep(5000) for i = 1, 500 do redis.pcall("INCRBYFLOAT", KEYS[1], n .. "x") end`,
+		"scores": `local t = {} for i = 1, 3000 do t[i] = "1e-320" end
+			redis.call("DEL", KEYS[1]) redis.pcall("ZADD", KEYS[1], unpack(t)) redis.call("ZCARD", KEYS[1])`,
+		"assert": `for i = 1, 9 do ` + strings.Repeat("assert(", 90) + `unpack({1}, 1, 7900)` + strings.Repeat(")", 90) + ` end`,
+		"return": `local function f(n) if n == 0 then return unpack({}, 1, 7700) end return 1, f(n - 1) end for i = 1, 9 do f(150) end`,
+	} {
+		if reply, changed := eval(newRunner(), write+source); !strings.Contains(reply, "limit of work") || changed {
+			t.Errorf("%s gave %.100s, and changed %v", name, reply, changed)
+		}
+	}
+}
+
+func TestATransactionPaysToCompileItsScripts(t *testing.T) {
+	for _, different := range []bool{false, true} {
+		var commands [][]byte
+		for i := range 30 {
+			if !different {
+				i = 0
+			}
+			commands = append(commands, testutil.Must(keycmd.EncodeScript(nil, fmt.Appendf(nil, "return %30000d", i), nil, false)))
+		}
+		all := testutil.Must(keycmd.EncodeTransaction(nil, commands))
+		if reply, _, _ := newRunner().Run(nil, keycmd.Call{Command: all}, keycmd.State{}); (reply.Failure() != nil) != different {
+			t.Errorf("with different scripts: %v, it gave %.100q", different, reply)
+		}
+	}
+}
+
+func TestCompiledScriptsKeepWithinTheirCache(t *testing.T) {
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	for functions, scripts := range map[int]int{0: 5000, 2300: 5} {
+		before := heap()
+		for i := range scripts {
+			testutil.Must(new(Library).Load(fmt.Appendf(nil, "return {%s%d}", strings.Repeat("function()end,", functions), i)))
+		}
+		if kept := heap() - before; kept > 3*cacheBytes {
+			t.Errorf("%d scripts of %d functions keep %d bytes", scripts, functions, kept)
+		}
+	}
+}
+
+func TestAnAssignmentReachesNoLibrary(t *testing.T) {
+	for _, library := range []string{"_G", "redis", "string", "getmetatable('')", "getmetatable(_G)"} {
+		for _, assignment := range []string{"t.x = f()", "t.x, t.y = 1, f()", "t.x, t[f()] = 1, 2", "t.x, mt.__newindex = 1, " + library} {
+			source := `local mt = {} local t = setmetatable({}, mt) local function f() mt.__newindex = ` + library + ` return 1 end ` + assignment
+			if reply, _ := eval(newRunner(), source); !strings.Contains(reply, readOnly) {
+				t.Errorf("%s gave %s", source, reply)
+			}
+		}
+	}
+}
+
+// Even a write that got past every check would be gone with its run.
+func TestRunsShareNoTable(t *testing.T) {
+	globals["thaw"] = func(m *machine) lua.LValue {
+		return m.wrap(func(m *machine) int {
+			clear(m.frozen)
+			return 0
+		})
+	}
+	defer delete(globals, "thaw")
+	const everywhere = `local tables = {_G, getmetatable(_G), getmetatable("")}
+		for _, v in pairs(_G) do if type(v) == "table" then tables[#tables + 1] = v end end
+		thaw()
+		local seen = 0
+		for _, t in ipairs(tables) do seen = seen + (rawget(t, "left") or 0) end
+		for _, t in ipairs(tables) do t.left = 1 end
+		return {seen, redis.left}`
+	for r, i := newRunner(), 0; i < 2; i++ {
+		if reply, _ := eval(r, everywhere); reply != "*[:0 :1]" {
+			t.Errorf("run %d gave %s", i, reply)
+		}
+	}
+}
+
+func TestAWalkMissesNoFieldAfterARemoval(t *testing.T) {
+	for _, removal := range []string{"if k == 3 then table.remove(t, k) end", "if k == 3 then for i = 1, 3 do table.remove(t) end end"} {
+		source := `local t, sum = {1, 2, 3, fee = 10, tax = 20}, 0 for k, v in pairs(t) do ` + removal + ` sum = sum + v end return sum`
+		if reply, _ := eval(newRunner(), source); reply != ":36" {
+			t.Errorf("%s gave %s", source, reply)
+		}
 	}
 }

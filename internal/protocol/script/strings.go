@@ -23,9 +23,7 @@ func (m *machine) openStrings() *lua.LTable {
 		"gmatch":  (*machine).gmatch,
 		"gsub":    (*machine).gsub,
 	})
-	methods := m.define(m.NewTable(), nil)
-	methods.RawSetString("__index", library)
-	m.SetMetatable(lua.LString(""), methods)
+	m.SetMetatable(lua.LString(""), m.metatableWith(library))
 	return library
 }
 

@@ -68,6 +68,7 @@ func (m *machine) remove() int {
 		return 0
 	}
 	m.spend(n - at)
+	m.wearOut(t, 0).shrunk = true
 	return m.give(t.Remove(at))
 }
 

@@ -106,7 +106,7 @@ func (r *Runner) incrField(args [][]byte) error {
 func (r *Runner) incrFieldByFloat(args [][]byte) error {
 	hash := r.open(Hash)
 	field := hash.find(args[0])
-	n, step := parseDecimal(orZero(field.value, field.present)), parseDecimal(args[1])
+	n, step := r.parseDecimal(orZero(field.value, field.present)), r.parseDecimal(args[1])
 	switch {
 	case step == nil:
 	case step.IsInf():

@@ -12,6 +12,7 @@
 package keycmd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -33,6 +34,10 @@ const (
 	workPerArg     = 100
 	workPerItem    = 8
 	bytesPerWork   = 4
+	// workPerSourceByte is for compiling a script. The others are for reading a number.
+	workPerSourceByte = 200
+	workPerDecimal    = 1000
+	workPerDigit      = 30
 )
 
 // Type is a value's type. The numbers are stored, and never change.
@@ -113,6 +118,9 @@ type Runner struct {
 	// broken is the limit that the call has passed, which undoes all of it.
 	broken error
 	words  [][]byte
+	// sources has the call's different scripts, and compiling is the work of those that were in no cache.
+	sources   [][]byte
+	compiling int
 }
 
 // Run appends the command's reply to dst, and returns the key's next state. A failure is a reply
@@ -122,6 +130,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 		s = State{}
 	}
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
+	r.compiling = 0
 	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
 		r.transaction(call.Command[1:])
 	} else {
@@ -134,12 +143,16 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	if r.broken != nil {
 		reply, next, changed = reply[:len(dst)].Error(r.broken.Error()), s, false
 	}
-	r.call, r.state, r.out = Call{}, State{}, nil
+	clear(r.sources)
+	r.call, r.state, r.out, r.sources = Call{}, State{}, nil, r.sources[:0]
 	return reply, next, changed
 }
 
 // Work estimates how many nanoseconds the last Run took.
 func (r *Runner) Work() int { return r.work }
+
+// Compiling estimates how many more it took, for scripts that were in no cache.
+func (r *Runner) Compiling() int { return r.compiling }
 
 // Deleted reports whether the last Run deleted its key, even one that had no value and so did not change.
 func (r *Runner) Deleted() bool { return r.deleted && r.broken == nil }
@@ -171,11 +184,24 @@ func (r *Runner) runSpec(spec *Spec, args [][]byte) {
 	if !r.state.Found || spec.on == anyType || spec.on == r.state.Type {
 		err = spec.run(r, args)
 	} else {
-		err = spec.mismatch(args)
+		err = r.mismatch(spec, args)
 	}
 	if err != nil {
 		r.out = r.out[:start].Error(err.Error())
 	}
+}
+
+// mismatch returns the error for a value of another type. Most of Redis's commands check
+// their arguments before that, and a run on no value finds what is wrong with those.
+func (r *Runner) mismatch(spec *Spec, args [][]byte) error {
+	switch spec.Name {
+	case "incrbyfloat", "lindex", "lset":
+		return ErrWrongType
+	}
+	trial := Runner{work: r.work}
+	err := spec.run(&trial, args)
+	r.work = trial.work
+	return cmp.Or(err, ErrWrongType)
 }
 
 // store replaces the value, and keeps its TTL.

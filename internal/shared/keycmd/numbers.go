@@ -38,7 +38,8 @@ const (
 )
 
 // parseDecimal returns nil for anything but a number.
-func parseDecimal(text []byte) *big.Float {
+func (r *Runner) parseDecimal(text []byte) *big.Float {
+	r.work += workPerDecimal + workPerDigit*min(len(text), decimalMaxBytes)
 	if len(text) >= decimalMaxBytes || bytes.ContainsAny(text, "pP") {
 		return nil
 	}
@@ -73,8 +74,13 @@ func orZero(number []byte, found bool) []byte {
 	return []byte("0")
 }
 
-func parseScore(text []byte) (score float64, ok bool) {
+// parseScore counts the work of one that may need long arithmetic, having more digits than a double, or lying next to zero.
+func (r *Runner) parseScore(text []byte) (score float64, ok bool) {
+	const longestDouble, leastExponent = 24, -1020
 	score, err := strconv.ParseFloat(string(text), 64)
+	if _, exponent := math.Frexp(score); len(text) > longestDouble || exponent < leastExponent {
+		r.work += workPerDigit*min(len(text), decimalMaxBytes) + exponent*exponent/32
+	}
 	return score, err == nil && !math.IsNaN(score) && !bytes.ContainsRune(text, '_')
 }
 

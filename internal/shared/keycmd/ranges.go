@@ -37,9 +37,10 @@ func (q *query) parse(options [][]byte) (err error) {
 	return err
 }
 
-// split splits the set at the range in the first two arguments.
-func (q *query) split(set collection, args [][]byte) (before, within, after collection, err error) {
+// split splits the key's set at the range in the first two arguments.
+func (q *query) split(r *Runner, args [][]byte) (before, within, after collection, err error) {
 	var from, to int
+	set := r.open(SortedSet)
 	switch {
 	case !q.byScore:
 		var first, last int64
@@ -48,20 +49,20 @@ func (q *query) split(set collection, args [][]byte) (before, within, after coll
 			from, to = set.n-to, set.n-from
 		}
 	case q.backward:
-		from, to, err = set.ranksOfScores(args[1], args[0])
+		from, to, err = r.ranksOfScores(set, args[1], args[0])
 	default:
-		from, to, err = set.ranksOfScores(args[0], args[1])
+		from, to, err = r.ranksOfScores(set, args[0], args[1])
 	}
 	before, within, after = set.split(from, to)
 	return before, within, after, err
 }
 
 // ranksOfScores is ranks for two scores. One that follows "(" is left out.
-func (c *collection) ranksOfScores(lowText, highText []byte) (from, to int, err error) {
+func (r *Runner) ranksOfScores(c collection, lowText, highText []byte) (from, to int, err error) {
 	lowText, aboveLow := bytes.CutPrefix(lowText, []byte("("))
 	highText, belowHigh := bytes.CutPrefix(highText, []byte("("))
-	low, okLow := parseScore(lowText)
-	high, okHigh := parseScore(highText)
+	low, okLow := r.parseScore(lowText)
+	high, okHigh := r.parseScore(highText)
 	if !okLow || !okHigh {
 		return 0, 0, errors.New("ERR min or max is not a float")
 	}
@@ -98,7 +99,7 @@ func listScored(start query) handler {
 		if err := q.parse(args[2:]); err != nil {
 			return err
 		}
-		_, within, _, err := q.split(r.open(SortedSet), args)
+		_, within, _, err := q.split(r, args)
 		switch {
 		case err != nil:
 			return err
@@ -111,7 +112,7 @@ func listScored(start query) handler {
 
 func (r *Runner) countScored(args [][]byte) error {
 	set := r.open(SortedSet)
-	from, to, err := set.ranksOfScores(args[0], args[1])
+	from, to, err := r.ranksOfScores(set, args[0], args[1])
 	if err != nil {
 		return err
 	}
@@ -120,7 +121,7 @@ func (r *Runner) countScored(args [][]byte) error {
 
 func removeScored(q query) handler {
 	return func(r *Runner, args [][]byte) error {
-		before, within, after, err := q.split(r.open(SortedSet), args)
+		before, within, after, err := q.split(r, args)
 		if err != nil {
 			return err
 		}

@@ -61,9 +61,7 @@ func parseScanOptions(t Type, args [][]byte) (pattern []byte, namesOnly bool, er
 
 func (r *Runner) matching(c collection, pattern []byte) (collection, error) {
 	found := collection{of: c.of}
-	if r.work += glob.Work(pattern, len(c.body)); r.work > 10*maxWork {
-		return found, errors.New("ERR the pattern has too many stars for a value of this size")
-	}
+	r.work += glob.Work(pattern, len(c.body))
 	matches, err := glob.Compile(pattern)
 	if err != nil {
 		return found, err

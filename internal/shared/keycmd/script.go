@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,6 +54,14 @@ func (r *Runner) script(body []byte, readOnly bool) {
 	if r.call.Key == nil {
 		s.Keys = nil
 	}
+	// Any of a transaction's scripts may need compiling. The first is free, so that a long one has its whole limit.
+	if !slices.ContainsFunc(r.sources, func(source []byte) bool { return bytes.Equal(source, s.Source) }) {
+		if r.sources = append(r.sources, s.Source); len(r.sources) > 1 {
+			if r.broken = s.Spend(workPerSourceByte * len(s.Source)); r.broken != nil {
+				return
+			}
+		}
+	}
 	dst := r.out
 	if r.out, r.broken = r.Scripts.Run(dst, s); r.broken != nil {
 		r.out = dst
@@ -75,6 +84,9 @@ func (s *Script) Spend(work int) error {
 	}
 	return nil
 }
+
+// Compiled notes that the script was in no cache. That must not change the outcome, so it is not spent.
+func (s *Script) Compiled() { s.runner.compiling += workPerSourceByte * len(s.Source) }
 
 // Call appends the reply to a command, whose words include its key. An error must end the script.
 func (s *Script) Call(dst Reply, words [][]byte) (Reply, error) {

@@ -92,14 +92,16 @@ func (r *Runner) incrScore(args [][]byte) error { return r.putScores(addOptions{
 // putScores takes pairs of a score and a member.
 func (r *Runner) putScores(o addOptions, args [][]byte) error {
 	set, counted, skipped := r.open(SortedSet), 0, false
-	members := set.lookUp(args[1:], 2)
+	members, limit := set.lookUp(args[1:], 2), max(r.work, 0)+maxWork
 	for i, member := range members {
-		score, ok := parseScore(args[2*i])
+		score, ok := r.parseScore(args[2*i])
 		old := scoreOf(member.value)
 		if o.incr {
 			score += old
 		}
 		switch {
+		case r.work > limit:
+			return errors.New("ERR too many of the scores are very long or next to zero; add fewer at once")
 		case !ok:
 			return errNotFloat
 		case o.xx && !member.present, member.present && (o.nx || o.gt && score <= old || o.lt && score >= old):

@@ -2,8 +2,10 @@ package keycmd
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 )
 
 // Whole values in their stored form, for export and import.
@@ -12,7 +14,7 @@ var builders = [...]handler{Hash: setFields("hset"), Set: (*Runner).addMembers, 
 
 // Build returns the value that HSET, SADD, ZADD or RPUSH makes of its arguments, of which there must be some.
 func Build(t Type, args [][]byte) ([]byte, error) {
-	var r Runner
+	r := Runner{work: math.MinInt} // with no limit
 	err := builders[t](&r, args)
 	return r.state.Value, errors.Join(err, r.broken)
 }
@@ -22,19 +24,28 @@ func wellFormed(t Type, value []byte) bool {
 	if t == String {
 		return true
 	}
-	var args [][]byte
-	for name, item := range collectionOf(t, value).all {
-		switch t {
-		case Hash:
-			args = append(args, name, item)
-		case SortedSet:
-			args = append(args, AppendDouble(nil, scoreOf(item)), name)
-		default:
-			args = append(args, name)
+	c, rebuilt := collectionOf(t, value), collection{of: t, body: make([]byte, 0, len(value))}
+	var last entry
+	names := map[string]struct{}{}
+	for at := 0; at < len(c.body); {
+		name, item, next := c.entryAt(at)
+		if t != List {
+			if names[string(name)] = struct{}{}; len(names) == rebuilt.n {
+				return false
+			}
 		}
+		if t == SortedSet {
+			if math.IsNaN(scoreOf(item)) || rebuilt.n > 0 && last.compare(name, item) >= 0 {
+				return false
+			}
+			last.name = name
+			last.putScore(scoreOf(item))
+			item = last.value
+		}
+		rebuilt.add(name, item)
+		at = next
 	}
-	rebuilt, err := Build(t, args)
-	return err == nil && len(args) > 0 && bytes.Equal(rebuilt, value)
+	return rebuilt.n > 0 && bytes.Equal(append(binary.AppendUvarint(nil, uint64(rebuilt.n)), rebuilt.body...), value)
 }
 
 // Within reports whether whole has every entry of part. Strings and lists must be equal.
@@ -61,12 +72,12 @@ func collectionOf(t Type, value []byte) collection {
 // put is PUT type value [option ...]: SET for a value of any type.
 func (r *Runner) put(args [][]byte) error {
 	t, known := ParseType(args[0])
+	r.work += workPerArg * len(args[1])
 	switch {
 	case len(args[1]) > MaxValueBytes:
 		return ErrLargeValue
 	case !known || !wellFormed(t, args[1]):
 		return fmt.Errorf("ERR the value is not the stored form of a %.16q", args[0])
 	}
-	r.work += workPerArg * len(args[1])
 	return r.setAs(t, args[1:])
 }

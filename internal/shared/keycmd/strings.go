@@ -201,7 +201,7 @@ func count(sign int64) handler {
 }
 
 func (r *Runner) incrByFloat(args [][]byte) error {
-	sum, err := r.addDecimals(parseDecimal(orZero(r.state.Value, r.state.Found)), parseDecimal(args[0]))
+	sum, err := r.addDecimals(r.parseDecimal(orZero(r.state.Value, r.state.Found)), r.parseDecimal(args[0]))
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,6 @@
 package keycmd
 
-import (
-	"cmp"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-)
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // Spec describes a command.
 type Spec struct {
@@ -155,16 +151,6 @@ func Find(name []byte) *Spec {
 
 // takes reports whether so many arguments may follow the key.
 func (s *Spec) takes(args int) bool { return args+2 == s.Arity || s.Arity < 0 && args+2 >= -s.Arity }
-
-// mismatch returns the error for a value of another type. Most of Redis's commands check
-// their arguments before that, and a run on no value finds what is wrong with those.
-func (s *Spec) mismatch(args [][]byte) error {
-	switch s.Name {
-	case "incrbyfloat", "lindex", "lset":
-		return ErrWrongType
-	}
-	return cmp.Or(s.run(new(Runner), args), ErrWrongType)
-}
 
 // Variadic reports whether Redis's command of this name takes more keys than the one here.
 func (s *Spec) Variadic() bool {
