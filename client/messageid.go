@@ -1,10 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +19,10 @@ import (
 const MessageHeader = "waypoint-message"
 
 const (
-	maxStep = 999
+	maxStep    = 999
+	stampBytes = 24
+	// noStamp stands in for a stamp that could not be had, and voids any that was copied from another message.
+	noStamp = "none"
 	// stampWait is the longest that an outage of the cache holds up a message that may go unstamped.
 	stampWait = time.Second
 )
@@ -54,8 +61,8 @@ func (c *Client) Inject(ctx context.Context, message Carrier) error {
 
 func inject(ctx context.Context, s *Session, message Carrier) error {
 	stamps, err := stampsFrom(ctx, dialled.homes(s))
-	if stamps != "" || message.Get(MessageHeader) != "" { // a copied message must not keep another's
-		message.Set(MessageHeader, stamps)
+	if stamps != "" || len(HeaderValues(message, MessageHeader)) > 0 { // a copied message must not keep another's
+		message.Set(MessageHeader, cmp.Or(stamps, noStamp))
 	}
 	message.Set(Header, s.Export())
 	return err
@@ -106,10 +113,7 @@ func WithMessageID(ctx context.Context, message Carrier, _ time.Time, step int) 
 	if step < 0 || step > maxStep {
 		return nil, fmt.Errorf("%w: a message's ID needs a step from 0 to %d; got %d", ErrInvalid, maxStep, step)
 	}
-	var stamp string
-	if copies := HeaderValues(message, MessageHeader); len(copies) > 0 {
-		stamp = copies[len(copies)-1]
-	}
+	stamp := latestStamp(HeaderValues(message, MessageHeader))
 	if stamp == "" {
 		return nil, fmt.Errorf("%w: the message has no %s header; its sender must call Inject with an open Client", ErrBadID, MessageHeader)
 	}
@@ -117,6 +121,23 @@ func WithMessageID(ctx context.Context, message Carrier, _ time.Time, step int) 
 		return nil, fmt.Errorf("%w: the %s header is damaged", ErrInvalid, MessageHeader)
 	}
 	return context.WithValue(ctx, messageIDKey{}, fmt.Sprintf("%s+%d", stamp, step)), nil
+}
+
+// latestStamp picks the message's own from the copies of its header. The others came with earlier messages.
+func latestStamp(copies []string) string {
+	if len(copies) == 0 || slices.Contains(copies, noStamp) || slices.Contains(copies, "") {
+		return ""
+	}
+	return slices.MaxFunc(copies, func(a, b string) int { return cmp.Compare(stampTime(a), stampTime(b)) })
+}
+
+// stampTime reads the time of the first stamp, after its "m" and its cluster.
+func stampTime(stamps string) uint64 {
+	first, _, _ := strings.Cut(stamps, ".")
+	if body, err := base64.RawURLEncoding.DecodeString(first[min(1, len(first)):]); err == nil && len(body) == stampBytes {
+		return binary.LittleEndian.Uint64(body[4:])
+	}
+	return 0
 }
 
 type messageIDKey struct{}

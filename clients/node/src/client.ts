@@ -1,5 +1,6 @@
 import { Fallbacks, needsCache } from "./bypass.js";
 import { Decisions } from "./decisions.js";
+import { deniesWrite } from "./doubt.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
@@ -14,6 +15,7 @@ import type { Argument } from "./server.js";
 import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
+import { passWrite } from "./unanswered.js";
 import { type Warmed, Warmer, type WarmLoader, type WarmOptions } from "./warm.js";
 import { checkChanges, checkCommand, checkedTtl, checkKey, checkKeys, checkValue, expiry, withId } from "./words.js";
 
@@ -51,6 +53,8 @@ export interface PageOptions extends RevisedOptions {
 
 interface CallOptions {
   write?: WriteOptions & RevisionOptions & IdOptions;
+  /** Those that a write changes, if not its first argument. */
+  keys?: readonly string[];
   quick?: boolean;
 }
 
@@ -171,7 +175,7 @@ export class Client extends Decisions {
     checkChanges(changes);
     const ops = changes.flatMap(({ key, value, ...options }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry(options)]));
     const ttlMs = Math.min(...changes.map((change) => (change.value === null ? undefined : ttlOf(change)) ?? Infinity));
-    await this.#call("WP.ATOMIC", [], ops, { write: { id, ttlMs } });
+    await this.#call("WP.ATOMIC", [], ops, { write: { id, ttlMs }, keys: changes.map(({ key }) => key) });
   }
 
   async do(key: string, command: readonly Argument[], { id }: IdOptions = {}): Promise<Reply> {
@@ -306,10 +310,12 @@ export class Client extends Decisions {
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
-  async #call(name: string, before: readonly (string | Buffer)[], after: readonly Argument[] = [], { write, quick = false }: CallOptions = {}): Promise<Value[]> {
+  async #call(name: string, before: readonly (string | Buffer)[], after: readonly Argument[] = [], { write, keys, quick = false }: CallOptions = {}): Promise<Value[]> {
     const { session } = this;
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
     this.#noteUse(session);
+    const written = write && (keys ?? before.slice(0, 1));
+    if (written) session.passWrites(written);
     const patience = this.#merger.patience(quick);
     const sent = await this.#merger.beforeCall(session, patience);
     const asSent = this.#merger.join(sent);
@@ -317,12 +323,34 @@ export class Client extends Decisions {
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
-    const running = write?.id ? this.#run(name, withId(name, args, write.id.text), patience) : this.#run(name, args, patience, write && { ...write, lapsed });
-    const reply = await running.catch(failIn(session));
+    const own: Write | undefined = write && !write.id ? { ...write, lapsed } : undefined;
+    const ended = own && this.#follow(session, own, written!, sent);
+    let reply: unknown;
+    try {
+      reply = await this.#run(name, write?.id ? withId(name, args, write.id.text) : args, patience, own);
+    } catch (error) {
+      ended?.(!(error instanceof WaypointError && deniesWrite(error)));
+      failIn(session)(error);
+    }
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
+    ended?.(false);
     await this.#merger.afterCall(session, patience);
     return values;
+  }
+
+  /** Lists a write among those that its session has under way, until the call that this returns. */
+  #follow(session: Session, write: Write, keys: readonly Argument[], sent: readonly string[]): (mayLand: boolean) => void {
+    let passed: number | undefined;
+    const pass = () => {
+      if (write.idMicros !== passed) passWrite(session, sent, (passed = write.idMicros!), this.#shared.severalClusters ? (this.region.mark ?? "") : undefined);
+    };
+    const entry = { keys, pass };
+    session.writing.add(entry);
+    return (mayLand) => {
+      session.writing.delete(entry);
+      if (mayLand) pass();
+    };
   }
 
   async #run(command: string, args: Argument[], { deadline, quick }: Patience, write?: Write): Promise<unknown> {

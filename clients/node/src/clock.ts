@@ -65,9 +65,13 @@ export class WriteId {
     this.#time = clock.now + leadMs;
   }
 
+  get micros(): number {
+    return Math.floor(1000 * this.#time);
+  }
+
   /** A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later. */
   get text(): string {
-    return `${Math.floor(1000 * this.#time)}-${this.#random.slice(0, 8)}${this.#random.slice(-7)}${Number(this.lapsed)}`;
+    return `${this.micros}-${this.#random.slice(0, 8)}${this.#random.slice(-7)}${Number(this.lapsed)}`;
   }
 
   /**

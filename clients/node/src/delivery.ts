@@ -27,6 +27,8 @@ export interface Write {
   ttlMs?: number;
   /** The command that does what this one would have, once its TTL has run out. */
   lapsed?: [name: string, args: Argument[]];
+  /** The time of its ID, once a copy has left. */
+  idMicros?: number;
 }
 
 export interface Request {
@@ -134,6 +136,7 @@ export class Delivery {
   #send(server: Server): void {
     const id = (this.#id = this.#nextId());
     this.#nextId = () => id;
+    if (id) this.request.write!.idMicros = id.micros;
     const [name, args] = (id?.lapsed && this.request.write?.lapsed) || [this.request.name, this.request.args];
     const words = [name, ...(id ? withId(name, args, id.text) : args)];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());

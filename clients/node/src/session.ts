@@ -1,6 +1,7 @@
 import { WaypointError } from "./errors.js";
 import type { Field } from "./fields.js";
 import type { Home } from "./outlet.js";
+import type { Argument } from "./resp.js";
 import { currentSession, runIn } from "./scope.js";
 import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR } from "./token.js";
 
@@ -39,6 +40,8 @@ export class Session {
   broken = false;
   /** Whether a browser is to keep its tokens, each of which then takes a cookie. @internal */
   inCookies = false;
+  /** Its writes that await an answer. A caller may have stopped waiting for any, and `pass` puts later writes after it. @internal */
+  readonly writing = new Set<{ keys: readonly Argument[]; pass(): void }>();
 
   /** Continues the task that exported the token. A missing token is an error, never a new session. */
   static import(token: string | null | undefined): Session {
@@ -63,12 +66,19 @@ export class Session {
 
   /** The token, as URL-safe text with no time limit. */
   export(): string {
+    this.passWrites();
     return joined(this.tokens(), this.marks().keys());
   }
 
   /** The token for a response. @internal */
   exportToCaller(marks: Iterable<string> = this.marks().keys()): string {
+    this.passWrites();
     return joined(this.tokens(), marks) + (this.broken ? `.${BROKEN}` : "");
+  }
+
+  /** Moves the session's time past the writes under way: all of them, or those of these keys. @internal */
+  passWrites(keys?: readonly Argument[]): void {
+    for (const write of this.writing) if (!keys || keys.some((key) => write.keys.includes(key))) write.pass();
   }
 
   /** An independent copy. */

@@ -25,7 +25,8 @@ export const joined = (tokens: readonly string[], marks: Iterable<string> = []):
 const BYPASS = /^db-(?!0{16})[\da-f]{16}$/;
 const HEADER_BYTES = 12;
 const SUM_BYTES = 4;
-const [RESTARTED, TIME_BYTES, AGE_BYTES] = [2, 7, 6];
+const [RESTARTED, BYPASSED] = [0x02, 0x74];
+const [TIME_BYTES, AGE_BYTES] = [7, 6];
 
 /** Whether each of the joined tokens is undamaged. Only a server can tell whether it is any good. */
 export function isWhole(text: string): boolean {
@@ -35,19 +36,22 @@ export function isWhole(text: string): boolean {
 
 /**
  * Whether its session may have written or read a value that only the cache has. Servers then pad the varint of the
- * token's era with a zero byte. That follows the header, any bypass and any restart.
+ * token's era with a zero byte.
  */
 export function hasValues(token: string): boolean {
   if (!/^[Ad].{21}/.test(token)) return false;
-  const bytes = Buffer.from(token, "base64url");
+  return eraOf(Buffer.from(token, "base64url")).subarray(1).at(-1) === 0;
+}
+
+/** The varint that follows the header, any bypass and any restart. */
+export function eraOf(bytes: Buffer): Buffer {
   const pastVarint = (from: number) => bytes.findIndex((byte, i) => i >= from && byte < 0x80) + 1;
-  let at = token.startsWith("d") ? pastVarint(pastVarint(HEADER_BYTES)) : HEADER_BYTES;
+  let at = bytes[0]! & BYPASSED ? pastVarint(pastVarint(HEADER_BYTES)) : HEADER_BYTES;
   if (bytes[0]! & RESTARTED) {
     const regions = (bytes[at + TIME_BYTES] ?? 0).toString(2).replaceAll("0", "").length;
     at += TIME_BYTES + 1 + (regions && regions * AGE_BYTES + TIME_BYTES);
   }
-  const last = pastVarint(at) - 1;
-  return last > at && bytes[last] === 0;
+  return bytes.subarray(at, pastVarint(at));
 }
 
 /** Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return. */

@@ -52,6 +52,11 @@ def stamps(task: Any, earlier: list[str]) -> list[str]:
     return seen
 
 
+@app.task(bind=True)
+def forward(task: Any) -> list[str]:
+    return [task.request.headers["waypoint-message"], stamps.apply_async([["-"]], headers=task.request.headers).id]
+
+
 @app.task(bind=True, max_retries=None)
 def poll(task: Any) -> str:
     arrived_with = Session.current().export()
@@ -177,3 +182,10 @@ def test_error_handler_that_is_sent_as_a_task_sees_every_write() -> None:
     with Session():
         decline.si().on_error(handler).delay()
     assert outcome(handled) == "v"
+
+
+@pytest.mark.usefixtures("fake")
+def test_subtask_with_its_parents_headers_has_a_stamp_of_its_own() -> None:
+    with Session():
+        parents, subtask = outcome(forward.delay())
+    assert outcome(app.AsyncResult(subtask))[1] != parents

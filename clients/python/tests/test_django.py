@@ -343,3 +343,16 @@ def test_bare_pickles_and_signed_ones_can_share_a_cache_during_an_upgrade(cache:
     trusting.set("new", 2)
     assert trusting.get_many(["old", "new"]) == {"old": 1, "new": 2} and trusting.get_or_set("old", 0) == 1
     assert pickle.loads(cache.client.get(cache.make_key("new"))) == cache.get("new") == 2
+
+
+def test_racing_constants_leave_the_first_in_both_regions(cluster: Cluster) -> None:
+    regions = {"default": cluster.addrs, "west": [cluster.west]}
+    with override_settings(CACHES={name: {"BACKEND": BACKEND, "LOCATION": addrs} for name, addrs in regions.items()}):
+        for key in (f"racing constant {i}" for i in range(3)):
+            given = []
+            for name in regions:
+                with Session():
+                    given.append(caches[name].get_or_set(key, name, None))
+            with Session():
+                caches["default"].client.sync()
+                assert [*given, caches["default"].get(key)] == ["default"] * 3

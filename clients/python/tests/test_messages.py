@@ -83,7 +83,7 @@ def test_message_still_carries_the_token_if_nothing_can_stamp_it(fake: Fake, cap
     fake.client.set("seat", "held")
     fake.client.close()
     caplog.set_level("WARNING", "waypoint")
-    assert message_headers() == {HEADER: Session.current().export()}
+    assert message_headers() == {HEADER: Session.current().export(), MESSAGE_HEADER: "none"}
     assert "without a stamp" in caplog.text
 
 

@@ -71,7 +71,11 @@ class WriteId:
         if self._lead is not None:
             self._renew(self._lead)
         # A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later.
-        return f"{int(self._time * 1e6)}-{self._random | self.lapsed:016x}"
+        return f"{self.micros}-{self._random | self.lapsed:016x}"
+
+    @property
+    def micros(self) -> int:
+        return int(self._time * 1e6)
 
     def refused(self, message: str, sent: float, may_land: bool) -> bool:
         """Takes the BADID that answered a copy sent at `sent`, and returns whether the write can go on.

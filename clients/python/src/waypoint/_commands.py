@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any
 
 from ._bypass import Fallbacks, needs_cache
+from ._doubt import denies_write
 from ._group import group_key
 from ._io import Word
 from ._lease import Renewer
@@ -17,6 +18,7 @@ from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
+from ._unanswered import pass_write
 from ._warm import Keys, Progress, Warmed, Warmer, WarmLoader
 from ._words import (
     MAX_KEYS,
@@ -66,6 +68,7 @@ class Commands:
         """Stands in for an AsyncClient in code that cannot await."""
         self.run = partial(_run_traced, backend, trace)
         self._merger = Merger(backend, self.run)
+        self._last_token = NEW
 
     async def get(self, key: str) -> bytes | None:
         return (await self._call(["WP.GET", key_word(key)]))[0]
@@ -250,11 +253,15 @@ class Commands:
         session._last_client = self
         try:
             reply = await self.run(words, write, patience)
-        except WaypointError as error:
-            session._note_failure(error)
+            token, *values = reply if isinstance(reply, list) else [reply]
+            self._last_token = token = token.decode()
+            session._advance(sent, token)
+        except BaseException as error:  # a cancellation too
+            if isinstance(error, WaypointError):
+                session._note_failure(error)
+            if write and write.id_micros and not (isinstance(error, WaypointError) and denies_write(error)):
+                pass_write(session, sent, write.id_micros, self._last_token if self.backend.several_clusters else None)
             raise
-        token, *values = reply if isinstance(reply, list) else [reply]
-        session._advance(sent, token.decode())
         await self._merger.after_call(session, patience)
         return values
 

@@ -23,13 +23,15 @@ _COPY_SPACING = 1.5  # each copy leaves this many times as long after the oldest
 _QUICK_PAUSE = 0.01  # the longest that a quick call sits out
 
 
-@dataclass(frozen=True)
+@dataclass
 class Write:
     """Marks a command that needs an ID."""
 
     ttl: float = math.inf
     lapsed: Sequence[Word] = ()
     """The command that does what this one would have, once its TTL has run out."""
+    id_micros: int = 0
+    """The time of its ID, once a copy is about to leave."""
 
 
 @dataclass(frozen=True)
@@ -110,6 +112,7 @@ class Delivery:
         words, write, first = self._request.words, self._request.write, not self._size
         if write and self._id:
             words = with_id(write.lapsed if self._id.lapsed else words, self._id.for_next_copy())
+            write.id_micros = self._id.micros
         copy = command(words, self._slow.usual(words) if first else 0)
         [attempt] = server.pool_for(words[0]).send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._size = len(copy.data)

@@ -1,5 +1,6 @@
 """Write IDs that come from a queue's message."""
 
+import base64
 import re
 from dataclasses import dataclass
 from datetime import datetime
@@ -10,7 +11,11 @@ from .session import Headers, copies_of, pairs_of
 MESSAGE_HEADER = "waypoint-message"
 """The name of the stamp that `message_headers` gives a message."""
 
+NO_STAMP = "none"
+"""Stands in for a stamp that could not be had, and voids any that was copied from another message."""
+
 _MAX_STEP = 999
+_FIRST_STAMP = re.compile(r"m([A-Za-z0-9_-]{32})(\.|$)")
 _STAMP = re.compile(r"[A-Za-z0-9_.-]{1,200}")
 
 
@@ -35,12 +40,24 @@ class MessageId:
     def __init__(self, headers: Headers, sent: datetime | float | None = None, step: int | None = None) -> None:
         if not isinstance(step, int) or not 0 <= step <= _MAX_STEP:
             raise WaypointError("INVALID", f"write MessageId(headers, step=N) with N from 0 to {_MAX_STEP}; got {step}")
-        stamps = dict.fromkeys(copies_of(MESSAGE_HEADER, pairs_of(headers)))
-        if not stamps:
+        fields = [(name, each) for name, value in pairs_of(headers) for each in _listed(value)]
+        stamps = copies_of(MESSAGE_HEADER, fields)
+        if not stamps or NO_STAMP in stamps:
             raise WaypointError(
                 "BADID",
                 "the message has no stamp; send it with `cache.message_headers()`, and drain older messages first",
             )
-        if not _STAMP.fullmatch(stamp := ".".join(stamps)):
+        # A message whose headers were copied may have an earlier one's stamp beside its own.
+        if not _STAMP.fullmatch(stamp := sorted(stamps, key=_time_of)[-1]):
             raise WaypointError("INVALID", f"the {MESSAGE_HEADER} header is damaged")
         self.text = f"{stamp}+{step:d}"
+
+
+def _listed(value: object) -> list[object]:
+    return list(value) if isinstance(value, list | tuple) else [value]
+
+
+def _time_of(stamps: str) -> int:
+    """That of the first stamp, after its cluster."""
+    first = _FIRST_STAMP.match(stamps)
+    return int.from_bytes(base64.urlsafe_b64decode(first[1])[4:12], "little") if first else 0

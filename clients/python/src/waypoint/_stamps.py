@@ -5,7 +5,7 @@ import logging
 from . import _homes
 from ._commands import Commands
 from ._io import finish
-from ._message import MESSAGE_HEADER
+from ._message import MESSAGE_HEADER, NO_STAMP
 from .errors import WaypointError
 from .session import HEADER, Session
 
@@ -14,14 +14,14 @@ def message_headers(session: Session | None = None) -> dict[str, str]:
     """`Client.message_headers` for code that has no client at hand, and must send even while the cache is down.
 
     It blocks, and uses the client that the session last called, or else the process's oldest. If that fails, it warns
-    the logger "waypoint" and gives the token alone, so the worker can make no `MessageId`.
+    the logger "waypoint" and gives "none" for the stamp, so the worker can make no `MessageId`.
     """
     session = session or Session.current()
     try:
         return finish(stamped(session, _homes.blocking))
     except WaypointError as error:
         logging.getLogger("waypoint").warning("a message leaves without a stamp: %s", error)
-        return {HEADER: session.export()}
+        return {HEADER: session.export(), MESSAGE_HEADER: NO_STAMP}
 
 
 async def stamped(

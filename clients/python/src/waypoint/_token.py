@@ -19,7 +19,8 @@ _FALLBACK = r"db-(?!0{16})[0-9a-f]{16}"
 _UNSEALED = re.compile(rf"{NEW}|{BROKEN}|{_FALLBACK}|{ALL}(-[A-Za-z0-9_-]{{10,43}})?")
 _SEALED = re.compile(r"[A-Za-z0-9_-]{22,}")
 _HEADER_BYTES, _SUM_BYTES = 12, 4
-_RESTARTED, _TIME_BYTES, _AGE_BYTES = 2, 7, 6
+_RESTARTED, _BYPASSED = 0x02, 0x74
+_TIME_BYTES, _AGE_BYTES = 7, 6
 
 
 def is_whole(text: str) -> bool:
@@ -30,16 +31,20 @@ def is_whole(text: str) -> bool:
 def has_values(token: str) -> bool:
     """Whether its session may have written or read a value that only the cache has.
 
-    Servers then pad the varint of its era with a zero byte. That follows the header, any bypass and any restart.
+    Servers then pad the varint of its era with a zero byte.
     """
     if not (token.startswith(("A", "d")) and _SEALED.fullmatch(token) and len(token) % 4 != 1):
         return False
-    body = base64.urlsafe_b64decode(token + "==")
-    at = _past_varint(body, _past_varint(body, _HEADER_BYTES)) if token[0] == "d" else _HEADER_BYTES
+    return era_of(base64.urlsafe_b64decode(token + "=="))[1:].endswith(b"\0")
+
+
+def era_of(body: bytes) -> bytes:
+    """The varint that follows the header, any bypass and any restart."""
+    at = _past_varint(body, _past_varint(body, _HEADER_BYTES)) if body[0] & _BYPASSED else _HEADER_BYTES
     if body[0] & _RESTARTED:
         regions = int.from_bytes(body[at + _TIME_BYTES :][:1]).bit_count()
         at += _TIME_BYTES + 1 + (regions and regions * _AGE_BYTES + _TIME_BYTES)
-    return body[at + 1 : _past_varint(body, at)].endswith(b"\0")
+    return body[at : _past_varint(body, at)]
 
 
 def _past_varint(body: bytes, at: int) -> int:

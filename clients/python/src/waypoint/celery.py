@@ -49,9 +49,10 @@ def _after_every_write(handle: Callable[..., Any]) -> Callable[..., Any]:
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
     session = _scope.current()
-    # A retry has a copy of its first message's headers, and a relayed message keeps its own stamp.
-    if session and (_is_retry(headers.get("id")) or not copies_of(MESSAGE_HEADER, headers.items())):
-        headers.pop(MESSAGE_HEADER, None)
+    # A retry or a subtask may have a copy of the running task's headers. A relayed message keeps its own stamp.
+    copied = _stamps_of(current_task.request) if current_task else []
+    if session and set(copies_of(MESSAGE_HEADER, headers.items())) <= set(copied):
+        _drop(MESSAGE_HEADER, headers)
         with suppress(WaypointError):  # tasks are sent while the cache is down too; only a MessageId then fails
             headers[MESSAGE_HEADER] = finish(stamped(session, _homes.blocking, quick=True))[MESSAGE_HEADER]
     covered = _covered_by(session)
@@ -59,12 +60,24 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
     given = token_in(headers)
     parts = [part for part in given.split(".") if part not in covered] if given else []
     parts += session.export().split(".") if session else []
-    for name in [name for name in headers if name.lower() == HEADER]:
-        del headers[name]
+    _drop(HEADER, headers)
     if _may_be_chord_callback(headers.get("id")):
         parts.append(ALL)
     if parts:
         headers[HEADER] = ".".join(dict.fromkeys(parts))
+
+
+def _drop(header: str, headers: dict[str, Any]) -> None:
+    for name in [name for name in headers if name.lower() == header]:
+        del headers[name]
+
+
+def _fields_of(request: Any) -> list[tuple[str | bytes, object]]:
+    return [*vars(request).items(), *(request.headers or {}).items()]
+
+
+def _stamps_of(request: Any) -> list[str]:
+    return copies_of(MESSAGE_HEADER, _fields_of(request))
 
 
 def _covered_by(session: Session | None) -> list[str]:
@@ -93,7 +106,7 @@ def _enter(task: Any, **_: Any) -> None:
 
 
 def _session_of(request: Any) -> Session | None:
-    token = token_in([*vars(request).items(), *(request.headers or {}).items()])
+    token = token_in(_fields_of(request))
     if not token:
         return None
     session = Session()

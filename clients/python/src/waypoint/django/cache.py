@@ -80,11 +80,12 @@ class WaypointCache(BaseCache):
             self.client.set(name, _signed.sign(name, pickle.dumps(value)), ttl)
 
     def get_or_set(self, key: str, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
-        """A safe fill that, as in Django, gives any stored value and replaces none.
+        """As in Django, it gives any stored value and replaces none. A constant is stored by `add`.
 
-        Pass a callable, so that the database is read after the miss. `client.get_or_load` promises more of a database's
-        rows, by loading again over a value that may be older than one which the session was given. Only that falls
-        back when the cache is out of reach. This fails as `get` does, since a default cannot stand in for a value.
+        A callable's result is stored by a safe fill, since it may be a row that is deleted meanwhile. Racing
+        fills that differ leave a miss. `client.get_or_load` promises more of a database's rows, by loading again over a
+        value that may be older than one which the session was given. Only that falls back when the cache is out of
+        reach. This fails as `get` does, since a default cannot stand in for a value.
         """
         name, commands, prefix = self.make_key(key, version), self.client._commands, _signed.prefix()
 
@@ -104,13 +105,11 @@ class WaypointCache(BaseCache):
             return pickle.loads(self._get_pickle(name) or make())
         try:
             check()
+            if not callable(default):
+                with suppress(WaypointError):  # the key's home is out of reach or full, and a fill may still be taken
+                    return pickle.loads(self._add(name, pickled := make(), ttl) or pickled)
             row = finish(commands.get_or_load(name, load, ttl, in_thread, prefix))
             pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
-            if not callable(default):  # no fill is shown for a minute after a counter ends, and a constant is never old
-                with suppress(WaypointError):  # as with a fill that is refused
-                    check()
-                    self.add(key, default, timeout, version)
-                    check()
         except _Answered as answered:
             pickled = answered.data
         return pickle.loads(pickled)
@@ -130,12 +129,18 @@ class WaypointCache(BaseCache):
         name, ttl = self.make_key(key, version), self._ttl(timeout)
         if ttl is not None and ttl <= 0:
             return self._pickle_in(name, self.client.do(name, "GET")) is None
-        signed, condition = _signed.sign(name, pickle.dumps(value)), [b"NX"]
+        return self._add(name, pickle.dumps(value), ttl) is None
+
+    def _add(self, name: str, pickled: bytes, ttl: float | None) -> bytes | None:
+        """Returns the pickle that was there instead, if any."""
+        signed, condition = _signed.sign(name, pickled), [b"NX"]
         for _ in self._attempts():
             old = self.client.do(name, "SET", signed, *condition, "GET", *px_option(ttl_millis(ttl)))
             needed = [b"NX"] if old is None else [b"IFEQ", old]
-            if needed == condition or self._pickle_in(name, old) is not None:
-                return needed == condition
+            if needed == condition:
+                return None
+            if (found := self._pickle_in(name, old)) is not None:
+                return found
             condition = needed
         raise _contended()
 

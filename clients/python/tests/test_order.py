@@ -1,0 +1,26 @@
+import asyncio
+from contextlib import suppress
+
+import pytest
+from conftest import Cluster
+
+from waypoint import AsyncClient
+from waypoint._clock import Clock
+
+
+@pytest.mark.usefixtures("session")
+def test_write_beats_the_one_that_was_cancelled(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run() -> list[bytes | None]:
+        async with AsyncClient(cluster.addrs, timeout=60) as cache:
+            for key in keys:
+                await cache.set(key, "before")
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(0):
+                        await cache.set(key, "given up")
+                await cache.set(key, "acknowledged")
+            await cache.sync()
+            return await cache.mget(keys)
+
+    keys, now = [f"cancelled {i}" for i in range(30)], Clock.now
+    monkeypatch.setattr(Clock, "now", lambda clock: now(clock) - 20)
+    assert set(asyncio.run(run())) == {b"acknowledged"}

@@ -1,0 +1,17 @@
+# A write lost to its session's earlier, unanswered one
+
+**Found by** an independent model testing the Python client.
+
+**How it showed.** `asyncio.timeout` cancelled a `set`. The session set the key again, got its acknowledgement, and then read the first value, about one time in two. The Go and Node.js clients had the same fault.
+
+**Cause.** A version's time is the later of its ID's and its token's. Only a reply moved the session's time, so both writes had the same token. While that was ahead of the client's clock they tied, and the random parts of their IDs decided. If the second write was another service's, a slower clock there lost outright.
+
+**Fix.** When a write fails without a sure refusal, the client works out its version's time, and joins a token with that time and no past to the session. Servers need no change, and the token carries the order to other services. Node.js cannot cancel a call, so it also does this for a write that is still under way, when the session writes the same key or is exported.
+
+**Options not taken.** To break ties by the ID's time in the server helps only within one client. A mark would cost a trip to the region, and end the session's fallbacks. A new kind of part in the token would be refused by services with an earlier client.
+
+**Cost.** None for a write that is answered, but for an entry in a set in Node.js. The Node.js and Python clients now know where a token has its time and its era.
+
+**What is left.** A session whose first call to a cluster is the unanswered write has no token to move. The client cannot make one, since a wrong era would bring a needless `LOST`. That write's version is its ID, so a later write by the same client wins, and one by another client wins unless its clock is behind by more than the time between them.
+
+**Tests.** The conformance story "a write beats the session's earlier one that had no answer", `order.test.ts` and `test_order.py`.
