@@ -44,31 +44,46 @@ func (o *oneKey) add(key []byte, encode func() ([]byte, error)) {
 type watched struct {
 	key       []byte
 	condition *wire.Watch
-	// failure is why a WATCH has failed. A client that has not waited for it must not have EXEC run unguarded.
+	// failure is why the last WATCH has failed. A client that has not waited for it must not have EXEC run unguarded.
 	failure error
+	// missed says that an earlier one failed, of another key. The two may be one task's, or those of
+	// two that share a pool. So EXEC answers as it does after a conflict, which both will retry.
+	missed bool
 }
 
 func (c *plainSession) watch(args [][]byte) error {
 	if c.multi != nil {
 		return errors.New("ERR Command 'watch' not allowed inside a transaction")
 	}
-	if c.watched == nil {
-		c.watched = &watched{key: append([]byte{}, args[1]...)}
-	}
 	w := c.watched
-	if len(args) > 2 || !bytes.Equal(w.key, args[1]) || w.key == nil {
-		*w = watched{failure: keycmd.ErrSeveralKeys}
-	} else if err := checkKeys(args[1:]); err != nil {
-		*w = watched{failure: err}
-	} else if w.condition == nil {
+	if w == nil || w.condition == nil {
+		w = &watched{key: append([]byte{}, args[1]...), missed: w != nil && (w.missed || !bytes.Equal(w.key, args[1]) || w.key == nil)}
+		c.watched = w
+	}
+	if len(args) > 2 || !bytes.Equal(w.key, args[1]) || w.failure != nil {
+		return keycmd.ErrSeveralKeys
+	}
+	err := checkKeys(args[1:])
+	if err == nil && w.condition == nil {
 		r := plain(gateway.Get, w.key)
 		r.Outlines, r.MaxValue = true, 1
-		w.failure = c.run(func(r *request) { w.condition = r.Watched(0) }, r)
+		err = c.run(func(r *request) { w.condition = r.Watched(0) }, r)
 	}
-	if w.failure == nil {
+	if err == nil {
 		c.out = resp.AppendOK(c.out)
 	}
-	return w.failure
+	return err
+}
+
+// noteFailedWatch follows every WATCH that is refused outside a transaction, for any reason.
+func (c *plainSession) noteFailedWatch(args [][]byte, err error) {
+	if c.watched == nil {
+		c.watched = new(watched)
+	}
+	w := c.watched
+	if w.failure = err; len(args) != 2 || !bytes.Equal(w.key, args[1]) {
+		w.key = nil
+	}
 }
 
 func (c *plainSession) unwatch([][]byte) error {
@@ -81,6 +96,10 @@ func (c *plainSession) execDecision(o *oneKey, w *watched) error {
 	command, err := keycmd.EncodeTransaction(nil, o.commands)
 	if err = cmp.Or(authorizeUse(c.user.Load(), [][]byte{o.key}, true, true), err); err != nil {
 		return err
+	}
+	if w.missed {
+		c.answer(keycmd.Reply{}.NullArray())
+		return nil
 	}
 	return c.decide(o.key, command, w.condition, c.answer)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
@@ -147,4 +148,13 @@ func TestScriptsAreKeptByTheirDigests(t *testing.T) {
 		EVAL "redis.call('DEL', ARGV[1])" 0 @; EVAL "return +" 0; EVAL "" 1; EVAL "" -1 => -ERR a script; -ERR Error compiling; -ERR Number; -ERR Number
 		EVAL "redis.call('DEL', KEYS[1]) while true do end" 1 @; GET @ => -ERR the transaction or script has used up; $1`,
 		"#", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"))
+}
+
+func TestARefusedWatchStopsOneTransaction(t *testing.T) {
+	converse(start(t), `
+		WATCH; MULTI; SET @ 0; EXEC; GET @ => -ERR wrong number; +OK; -ERR; -EXECABORT; _
+		WATCH a b; WATCH @; MULTI; SET @ 1; EXEC; GET @ => -ERR; +OK; +OK; +QUEUED; _; _
+		WATCH @; MULTI; SET @ 2; EXEC => +OK; +OK; +QUEUED; *[+OK]
+		WATCH `+strings.Repeat("k", keyspace.MaxKeyBytes+1)+`; WATCH @; MULTI; SET @ 3; EXEC => -ERR; +OK; +OK; +QUEUED; _
+		WATCH @; MULTI; INCR @; EXEC => +OK; +OK; +QUEUED; *[:3]`)
 }

@@ -120,7 +120,7 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 	// framingBytes is about what a receipt or a result takes besides its strings.
 	const framingBytes = 32
 	next, changed := cell.state, false
-	if c.reply = c.reply[:0]; c.Watch == nil || cell.isAs(c.Watch) {
+	if c.reply = c.reply[:0]; c.Watch == nil || d.holds(c.Watch, cell, b) {
 		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
 		b.work += d.Commands.Work() + d.Commands.Compiling()
 		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way

@@ -33,7 +33,11 @@ var errNotDecided = fmt.Errorf("%w the key's home is moving, or an atomic write 
 // Watched returns the condition that the ith key is as this Op found it. It must be a Get for Outlines.
 func (op *Op) Watched(i int) *wire.Watch {
 	found := &op.Results[i]
-	return &wire.Watch{Found: found.Found, Version: found.Version, Retimed: found.retimed, At: op.request.Now}
+	w := &wire.Watch{Found: found.Found, Version: found.Version, Retimed: found.retimed, Settled: op.past}
+	if found.retained {
+		w.Evicted, w.Version = true, cmp.Or(found.outline.Version, stamp.Version{Time: mvcc.EndsBefore(found.outline)})
+	}
+	return w
 }
 
 func (c *decide) check(g *Gateway) error {
@@ -121,7 +125,7 @@ func (c *decide) end(_ *Gateway, err error) error {
 
 func (c *decide) send(g *Gateway) {
 	c.decidedIn = g.env.Scopes.HomeOf(c.Keys[0], g.env.Map).Region
-	if err := g.checkHome(c.decidedIn); err != nil {
+	if err := cmp.Or(g.checkHome(c.decidedIn), g.checkShowable(c.Op)); err != nil {
 		g.refuse(c.Op, err)
 		return
 	}

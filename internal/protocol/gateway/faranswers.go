@@ -13,16 +13,19 @@ import (
 // write no key. So the answer waits for the floor. If the region falls silent instead, the call
 // is refused, which leaves the session as it was, and its retry goes to another of the scope's.
 
+// A plain decision of another region is answered only once this one's plain reads are sure to show it. So
+// after the floor has come, its past is announced to the key's group; see replica/announce.go.
+
 // farAnswer is an Op that has succeeded, and has given up its slot.
 type farAnswer struct {
 	op *Op
-	// due is when it is answered whatever the floor is.
+	// due is when it stops waiting for the floor.
 	due stamp.Time
 }
 
 // holdsAnswer reports whether it has kept an Op that has succeeded, to deliver it later.
 func (g *Gateway) holdsAnswer(op *Op) bool {
-	if _, awaits := g.answerAwaits(op); !awaits {
+	if _, awaits := g.answerAwaits(op); !awaits && !g.announces(op) {
 		return false
 	}
 	g.far.answers = append(g.far.answers, farAnswer{op, min(g.env.Mono+nodeview.MaxHold, op.since+FarLimit)})
@@ -33,6 +36,9 @@ func (g *Gateway) holdsAnswer(op *Op) bool {
 // A floor that is further behind than an answer may wait does not count.
 func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
 	past, floor, held := op.Token.Past(), g.env.Floor(), g.env.Hold.Regions
+	if g.announces(op) {
+		return g.env.Awaits(&past, g.local.Horizon)
+	}
 	if op.decides() { // so that this region's reads show what it has been told of
 		held |= 1 << op.decidedIn
 	}
@@ -51,10 +57,50 @@ func (g *Gateway) releaseAnswers() {
 			g.withdrawAnswer(a.op, r)
 		case awaits && g.env.Mono < a.due:
 			return false
+		case awaits && g.announces(a.op):
+			g.counts.Refusals++
+			a.op.Err = errUnshown
+		case g.announces(a.op):
+			g.announce(a.op)
+			return true
 		}
 		g.deliver(a.op)
 		return true
 	})
+}
+
+var errUnshown = fmt.Errorf("%w the key's home has decided, but this region could not show that in time; the write may have taken effect", ErrTryAgain)
+
+// announces reports whether an Op is a plain decision, of another region than the one that its key's plain reads go to.
+func (g *Gateway) announces(op *Op) bool { return op.decides() && g.isDecidedElsewhere(op) }
+
+func (g *Gateway) isDecidedElsewhere(op *Op) bool {
+	if !op.Plain {
+		return false
+	}
+	if set := g.env.Scopes.Of(op.Keys[0]); !set.Has(g.home) {
+		return g.routeTo(set, op).regions[0] != op.decidedIn
+	}
+	return op.decidedIn != g.home
+}
+
+// checkShowable refuses, while nothing has been done, a decision whose announcement would wait in vain for the floor.
+func (g *Gateway) checkShowable(op *Op) error {
+	r := op.decidedIn
+	if g.isDecidedElsewhere(op) && max(g.env.Floor()[r], g.local.Horizon(r)) < g.env.Now-nodeview.StaleAfter {
+		return fmt.Errorf("%w the key is decided in region %s, whose writes this region cannot show yet; nothing was done", ErrTryAgain, g.regionName(r))
+	}
+	return nil
+}
+
+// announce delivers a decision after a read that announces it.
+func (g *Gateway) announce(decided *Op) {
+	g.Submit(&Op{Kind: Get, Keys: decided.Keys, Token: decided.Token, Plain: true, MaxValue: 1, announces: true, Done: func(read *Op) {
+		if read.Err != nil {
+			decided.Err = errUnshown
+		}
+		g.deliver(decided)
+	}})
 }
 
 // withdrawAnswer refuses an Op after all, as if its far parts had got no answer.

@@ -7,10 +7,12 @@ import (
 
 // Watch is what a read found of a key. A decision that has one runs only if the key is still so.
 type Watch struct {
-	Found            bool
+	Found bool
+	// Evicted says that the replica has evicted the value of Version, or else may have evicted any up to that.
+	Evicted          bool
 	Version, Retimed stamp.Version
-	// At is the time of the read.
-	At stamp.Time
+	// Settled is how far the replica had settled each region's writes, if it found no record or a settled one.
+	Settled stamp.Vector
 }
 
 // Decision has the rest of a DecideStep. Its Record has the call's ID for a version and its
@@ -38,10 +40,10 @@ func (m *Decision) walk(c *codec) {
 	if c.reading {
 		m.Watch = new(Watch)
 	}
-	c.flags(&m.Watch.Found)
+	c.flags(&m.Watch.Found, &m.Watch.Evicted)
 	c.version(&m.Watch.Version)
 	c.version(&m.Watch.Retimed)
-	c.time(&m.Watch.At)
+	c.vector(&m.Watch.Settled)
 }
 
 // Proposal is one batch of a shard's decisions in one region; see package decider. It is also the form

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+func plainDecision(words ...string) gateway.Op {
+	return gateway.Op{Kind: gateway.Decide, Keys: [][]byte{seat}, Value: keycmd.Command(words...), Plain: true}
+}
+
+func TestEveryNodeShowsAPlainDecisionThatItsRegionHasAnswered(t *testing.T) {
+	direct(t, Chaos, []int{3, 4}, asItIs, func(w *world) {
+		for count := 1; count <= 100; count++ {
+			caller, reader := pick(w.dice, w.regions[1]...), pick(w.dice, w.regions[1]...)
+			w.expectReply(caller, plainDecision("INCR"), fmt.Sprint(count))
+			if got := w.insist(reader, gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Value; string(got) != fmt.Sprint(count) {
+				w.failf("stale: %v has %q, after %v was told of %d", reader, got, caller, count)
+			}
+			w.runFor(w.between(0, 8*ms))
+		}
+	})
+}
+
+func (w *world) watchKey(m *machine, keys [][]byte) (read *gateway.Op) {
+	return w.insist(m, gateway.Op{Keys: keys, Plain: true, Outlines: true})
+}
+
+// exec reports whether the transaction ran that a read guards.
+func (w *world) exec(m *machine, read *gateway.Op) bool {
+	op := plainDecision("SET", "mine")
+	op.Keys, op.Watch, op.Token = read.Keys, read.Watched(0), read.Token
+	return w.insist(m, op).Results[0].Found
+}
+
+// expectConflict checks that such a transaction fails, and that its retry runs.
+func (w *world) expectConflict(m *machine, read *gateway.Op) {
+	if w.exec(m, read) {
+		w.failf("unguarded: the transaction ran")
+	}
+	if !w.exec(m, w.watchKey(m, read.Keys)) {
+		w.failf("stuck: its retry failed too")
+	}
+}
+
+func TestAWatchFailsIfAValueCameAndWentBeforeItArrived(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		home, worker := w.regions[0][0], w.regions[1][0]
+		w.part(w.regions[0], w.regions[1], 200*ms)
+		w.expectReply(home, w.seatDecision("RPUSH", "job"), "1")
+		w.expectReply(home, w.seatDecision("LPOP"), "job")
+		w.runFor(20 * ms)
+		read := w.watchKey(worker, [][]byte{seat})
+		w.runFor(convergeWithin)
+		w.expectConflict(worker, read)
+	})
+}
+
+func TestAWatchFailsIfAValueCameAndWasForgotten(t *testing.T) {
+	const grace = second
+	direct(t, Chaos, []int{3}, graceOf(grace), func(w *world) {
+		m := w.machines[0]
+		read := w.watchKey(m, [][]byte{seat})
+		w.insist(m, w.seatOp(gateway.Set, []byte("theirs")))
+		w.insist(m, w.seatOp(gateway.Del, nil))
+		w.runFor(5 * grace)
+		w.expectConflict(m, read)
+	})
+}
+
+func TestAWatchOfAKeyThatSomeReplicasEvictedHoldsByItsSecondTry(t *testing.T) {
+	const grace = 2 * second
+	for name, wait := range map[string]stamp.Time{"at once": 0, "once the evictions are forgotten": 3 * grace} {
+		for home := range stamp.Region(2) {
+			t.Run(fmt.Sprint(name, ", decided in region ", home), func(t *testing.T) {
+				direct(t, Chaos, []int{3, 3}, graceOf(grace), func(w *world) {
+					w.changeHomes(topology.HomeChange{Do: topology.SetHome, Region: home})
+					w.overfillFirstRegion()
+					w.runFor(wait)
+					misses := 0
+					for i := range 30 {
+						m, keys := w.machines[i%len(w.machines)], numberedKey(i*largeValues/30)
+						read := w.watchKey(m, keys)
+						if !read.Results[0].Found {
+							misses++
+						}
+						if !w.exec(m, read) && !w.exec(m, w.watchKey(m, keys)) {
+							w.failf("stuck: two transactions on %s failed at %v", keys[0], m)
+						}
+					}
+					if misses == 0 {
+						w.failf("no watcher's key was evicted")
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+)
+
+// A plain read must show a decision that another region has made for a plain caller in this one. Nodes learn
+// of the floor at different moments, so the caller's node announces the decision's past to the key's group.
+//
+// A replica takes that once its own floor covers it, so that no reader comes to depend on what other shards
+// lack. It answers when a peer has echoed a report that carries it. Two replicas then know, and a fresh read
+// hears from two.
+
+// unannounced is the waiter.fresh of an announcement that waits for the floor.
+const unannounced = math.MaxUint64
+
+// announce returns what echoed must reach before such a request is answered.
+func (s *reads) announce(req *wire.Request) (fresh uint64) {
+	past := req.Cut
+	if _, awaits := s.env.Awaits(&past, s.Horizon); awaits {
+		return unannounced
+	}
+	past[s.home] = 0
+	s.group.announced.Merge(&past)
+	return s.group.askFresh()
+}
+
+// withAnnounced returns a request, or for a fresh one that would miss an announcement, a copy whose token covers that.
+func (s *reads) withAnnounced(req *wire.Request) *wire.Request {
+	if req.Verb < wire.Fresh {
+		return req
+	}
+	announced, shown := s.group.announced, s.floor()
+	s.env.Clamp(&announced)
+	if shown.Limit(&s.watermark); shown.Covers(&announced) {
+		return req
+	}
+	raised := *req
+	raised.Cut.Merge(&announced)
+	return &raised
+}
