@@ -8,6 +8,7 @@ import wp
 
 READS = 30
 
+wp.timed()
 with wp.dev(2, "--", "--memory-limit=256MiB") as cluster:
     east = cluster.addrs()[0]
     sound, west = wp.Conn(east), wp.Conn(cluster.addrs("us-west")[0])

@@ -7,6 +7,7 @@ import wp
 
 WRITES = 1000
 
+wp.timed()
 with wp.dev(1, "--", "--memory-limit=256MiB") as cluster:
     sound = wp.Conn(cluster.addrs()[0])
     token = sound.patiently("WP.SET", "fare", 455, "new", "ID", "*")

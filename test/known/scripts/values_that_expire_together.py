@@ -10,6 +10,7 @@ import wp
 KEYS = 1_000_000
 EXPIRING = 20_000 if wp.CONTROL else KEYS
 
+wp.timed()
 with wp.dev(1, "--", "--memory-limit=1GiB") as cluster:
     conn, deadline = wp.Conn(cluster.addrs()[0]), time.time() + 60
     for first in range(0, KEYS, 1000):
