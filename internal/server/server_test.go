@@ -18,8 +18,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -400,33 +402,46 @@ func FuzzCommands(f *testing.F) {
 func TestOneReadCannotFillMemory(t *testing.T) {
 	c := start(t).dial()
 	const over = keyspace.MaxReadBytes/keyspace.MaxValueBytes + 1
-	value := strings.Repeat("v", keyspace.MaxValueBytes)
+	value, session := strings.Repeat("v", keyspace.MaxValueBytes), "new"
 	for _, key := range []string{"a", "b"} {
-		if v := c.Do("SET", key, value); v.Err() != nil {
-			t.Fatal(v.Err())
+		written := c.Do("WP.SET", key, value, session, "ID", rawresp.NewID(0))
+		testutil.NoError(t, written.Err())
+		session = string(written.Text)
+	}
+	hosttest.Eventually(t, "a new session sees the last write, and so both", func() bool {
+		return c.Do("WP.GET", "b", "new").Elems[1].Kind != resp.Null
+	})
+	// A node that is starved of processors takes itself for cut off, and refuses plain reads so.
+	refused := func(v resp.Value) bool {
+		return resptest.Retryable(v) || strings.HasPrefix(resptest.Text(v), "-CLUSTERDOWN")
+	}
+	expect := func(command, want string) {
+		t.Helper()
+		var v resp.Value
+		hosttest.Eventually(t, "a read is answered", func() bool { v = c.Do(strings.Fields(command)...); return !refused(v) })
+		if got := resptest.Text(v); !strings.HasPrefix(got, want) {
+			t.Errorf("%.20q gave %.200q; want %q", command, got, want)
 		}
 	}
-	var session string
-	hosttest.Eventually(t, "a session has seen the last write, and so both", func() bool {
-		seen := c.Do("WP.GET", "b", "new").Elems
-		session = string(seen[0].Text)
-		return seen[1].Kind != resp.Null
-	})
 	// Each shard's part of the second is within the limit.
 	for _, keys := range []string{strings.Repeat(" a", 2*over), strings.Repeat(" a b", over/2+1)} {
-		c.Expect("MGET"+keys, "-ERR the values add up to over")
-		c.Expect("WP.MGET"+keys+" "+session, "-ERR the values add up to over")
+		expect("MGET"+keys, "-ERR the values add up to over")
+		expect("WP.MGET"+keys+" "+session, "-ERR the values add up to over")
 	}
 	// These need no snapshot, so they know no such limit.
-	c.Expect("EXISTS"+strings.Repeat(" a", over), fmt.Sprint(":", over))
-	c.Send(strings.Repeat("GET a\n", over) + "PING\n")
-	for range over {
-		if v := c.Reply(); !resptest.Retryable(v) && string(v.Text) != value {
-			t.Fatalf("got %.100s", resptest.Text(v))
+	expect("EXISTS"+strings.Repeat(" a", over), fmt.Sprint(":", over))
+	for left := over; left > 0; { // those that are refused go again
+		c.Send(strings.Repeat("GET a\n", left) + "PING\n")
+		for range left {
+			if v := c.Reply(); string(v.Text) == value {
+				left--
+			} else if !refused(v) {
+				t.Fatalf("got %.100s", resptest.Text(v))
+			}
 		}
-	}
-	if got := resptest.Text(c.Reply()); got != "+PONG" {
-		t.Errorf("got %.100s after the values", got)
+		if got := resptest.Text(c.Reply()); got != "+PONG" {
+			t.Fatalf("got %.100s after the values", got)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -20,12 +21,14 @@ import (
 
 // end is one node of a pair: a trunk's Handler and its Dialer.
 type end struct {
-	t        *testing.T
-	trunk    *Trunk
-	listener net.Listener
-	other    *end
+	t     *testing.T
+	trunk *Trunk
+	// dial connects to the other end.
+	dial func(context.Context) (net.Conn, error)
 	// cut makes dials hang, and spoils the connections that write meanwhile.
 	cut *atomic.Bool
+	// free, if set, keeps Receive waiting until it is closed.
+	free chan struct{}
 
 	mu      sync.Mutex // guards the rest
 	session *Session
@@ -79,6 +82,9 @@ func (e *end) Down(error) {
 func (e *end) Drained() {}
 
 func (e *end) Receive(batches [][]byte) error {
+	if e.free != nil {
+		<-e.free
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, b := range batches {
@@ -93,7 +99,7 @@ func (e *end) Connect(ctx context.Context) (*socket.Conn, time.Duration, error) 
 		return nil, 0, ctx.Err()
 	}
 	began := time.Now()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", e.other.listener.Addr().String())
+	raw, err := e.dial(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -118,14 +124,36 @@ func (e *end) Greet(_ context.Context, c *socket.Conn, say func(func(Hello) []by
 	return readHello(c)
 }
 
-func (e *end) accept() {
-	for raw, err := e.listener.Accept(); err == nil; raw, err = e.listener.Accept() {
-		go func() {
-			c := socket.New(e.wrap(raw))
-			if theirs, err := readHello(c); err == nil {
-				e.trunk.Accept(c, theirs, encodeHello)
-			}
-		}()
+func (e *end) accept(raw net.Conn) {
+	c := socket.New(e.wrap(raw))
+	if theirs, err := readHello(c); err == nil {
+		e.trunk.Accept(c, theirs, encodeHello)
+	}
+}
+
+// overTCP returns a way to dial e.
+func (e *end) overTCP() func(context.Context) (net.Conn, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.NoError(e.t, err)
+	e.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			go e.accept(raw)
+		}
+	}()
+	return func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}
+}
+
+// overPipes is overTCP for synctest's clock.
+func (e *end) overPipes() func(context.Context) (net.Conn, error) {
+	return func(context.Context) (net.Conn, error) {
+		time.Sleep(time.Millisecond)
+		ours, theirs := net.Pipe()
+		context.AfterFunc(e.t.Context(), func() { ours.Close() })
+		go e.accept(theirs)
+		return ours, nil
 	}
 }
 
@@ -150,21 +178,20 @@ func (e *end) send(batch []byte) {
 // newPair returns two ends with a session and their reserve.
 func newPair(t *testing.T, maxLanes int) (a, b *end) {
 	t.Parallel()
+	return join(t, maxLanes, (*end).overTCP, nil)
+}
+
+// join is newPair over some network, and with b's free.
+func join(t *testing.T, maxLanes int, over func(*end) func(context.Context) (net.Conn, error), free chan struct{}) (a, b *end) {
 	cut := new(atomic.Bool)
-	a, b = &end{t: t, cut: cut}, &end{t: t, cut: cut}
-	a.other, b.other = b, a
+	a, b = &end{t: t, cut: cut}, &end{t: t, cut: cut, free: free}
 	for _, e := range []*end{a, b} {
-		var err error
-		if e.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { e.listener.Close() })
-		g := NewGroup(maxLanes, 1<<30)
-		e.trunk = g.Add(e, e, e == a)
+		e.trunk = NewGroup(maxLanes, 1<<30).Add(e, e, e == a)
 		e.trunk.SetReserved(true)
-		go g.Run(t.Context())
-		go e.accept()
 	}
+	a.dial, b.dial = over(b), over(a)
+	go a.trunk.group.Run(t.Context())
+	go b.trunk.group.Run(t.Context())
 	testutil.Eventually(t, "the reserve is made", func() bool {
 		a.trunk.Open()
 		b.trunk.Open()
@@ -277,24 +304,30 @@ func TestAllLanesFallSilent(t *testing.T) {
 	})
 }
 
+// The Handler blocks for longer than a silent peer is borne, and the session outlasts that.
 func TestSlowHandlerHoldsTheSenderBack(t *testing.T) {
-	a, b := newPair(t, 100)
-	b.mu.Lock()
-	const size = 4 * minCredit
-	for range size >> 16 {
-		a.send(make([]byte, 1<<16))
-	}
-	held := func() int {
+	synctest.Test(t, func(t *testing.T) {
+		free := make(chan struct{})
+		release := sync.OnceFunc(func() { close(free) })
+		t.Cleanup(func() { release(); time.Sleep(handshakeTimeout) })
+		a, b := join(t, 100, (*end).overPipes, free)
+		const size = 4 * minCredit
+		for range size >> 16 {
+			a.send(make([]byte, 1<<16))
+		}
+		time.Sleep(10 * giveUpAfter)
+		if !a.holds(func() bool { return a.ups == 1 && a.session != nil }) {
+			t.Fatal("the session has ended")
+		}
 		b.trunk.mu.Lock()
-		defer b.trunk.mu.Unlock()
-		return b.trunk.session.in.held
-	}
-	testutil.Eventually(t, "the credit is used", func() bool { return held() >= minCredit })
-	if queued := a.session.Queued(); queued < size/2 {
-		t.Errorf("only %d bytes wait at the sender", queued)
-	}
-	b.mu.Unlock()
-	testutil.Eventually(t, "all have come", func() bool { return b.holds(func() bool { return len(b.batches) == size>>16 }) })
+		held := b.trunk.session.in.held
+		b.trunk.mu.Unlock()
+		if queued := a.session.Queued(); held < minCredit || queued < size/2 {
+			t.Errorf("%d bytes wait at the receiver, and %d at the sender", held, queued)
+		}
+		release()
+		testutil.Eventually(t, "all have come", func() bool { return b.holds(func() bool { return len(b.batches) == size>>16 }) })
+	})
 }
 
 func TestFewDescriptors(t *testing.T) {
