@@ -76,8 +76,8 @@ func (r *run) markOutlived(e *event, f faults) bool {
 	if e.Kind != barrier || mark == nil || mark.Kind != pin || !strings.HasPrefix(e.last().Outcome, "LOST") {
 		return false
 	}
-	for _, down := range f.down {
-		if during(down, span{mark.when.From, e.when.To}) {
+	for _, restarted := range f.restarted {
+		if during(restarted, span{mark.when.From, e.when.To}) {
 			return true
 		}
 	}

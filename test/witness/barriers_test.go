@@ -16,6 +16,7 @@ func TestDoctoredBarriersAreCaught(t *testing.T) {
 		{"a mark is lost with no fault", "", []promise{noAbort, served}, lost},
 		{"a mark is lost with one node", "kill east1", []promise{noAbort, served}, lost},
 		{"a mark is lost in a cut", "cut east", only(noAbort), lost},
+		{"a mark is lost in a pause of its group", "pause east", only(noAbort), lost},
 		{"a mark is lost with its group", "kill east", nil, lost},
 		{"a barrier without a mark is lost", "kill east", only(noAbort), func(c calls) { lost(c); c.barrier.After = c.barrier.After[1:] }},
 	} {

@@ -62,6 +62,9 @@ func TestDoctoredDecisionsAreCaught(t *testing.T) {
 		{"a hold that vanishes", only(heldOnce), func(c calls) { c["release"].Number = 0 }},
 		{"a hold that comes back", only(heldOnce), func(c calls) { c["latecomer"].Number = int64(c["hold"].ID) }},
 		{"a lease that ends early", only(heldOnce), func(c calls) { c["next lease"].Tries[0].At = c["lease"].began() + leaseTerm/2 }},
+		{"a long token", only(tokenSize), func(c calls) { c["first"].Token = tokenLimit + 1 }},
+		{"a slow read", only(inTime), func(c calls) { c["peek"].Tries[0].Took = 2 * readLimit }},
+		{"a refused read", only(served), func(c calls) { c["item"].Tries[0].Outcome = "TRYAGAIN" }},
 		{"an abort", only(decidedAtLast), func(c calls) { c["silent"].Tries[0].Outcome = "LOST" }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -18,13 +18,16 @@ type faults struct {
 	// cut has when each region was cut off from others, and down when two of its
 	// zones were out at once, which is beyond the promises of time.
 	cut, down map[string][]span
+	// stopped is out, and restarted is down, for the faults that end a node's process.
+	stopped, restarted map[string][]span
 }
 
 var actions = []string{"kill", "wipe", "restore", "restart", "power", "pause", "cut"}
 
 // parseFaults reads lines of "FROM TO ACTION VICTIM...".
 func (r *run) parseFaults(text string, recovery micros) (faults, error) {
-	f := faults{map[string][]span{}, map[string][]span{}, map[string][]span{}}
+	type spans = map[string][]span
+	f := faults{out: spans{}, cut: spans{}, down: spans{}, stopped: spans{}, restarted: spans{}}
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		if words := strings.Fields(line); len(words) > 0 {
@@ -37,6 +40,7 @@ func (r *run) parseFaults(text string, recovery micros) (faults, error) {
 		for _, b := range r.nodes {
 			if a.Region == b.Region && a.Zone < b.Zone {
 				f.down[a.Region] = append(f.down[a.Region], overlaps(f.out[a.Name], f.out[b.Name])...)
+				f.restarted[a.Region] = append(f.restarted[a.Region], overlaps(f.stopped[a.Name], f.stopped[b.Name])...)
 			}
 		}
 	}
@@ -69,6 +73,9 @@ func (r *run) addFault(f faults, words []string, recovery micros) error {
 				f.cut[n.Region] = slices.Compact(append(f.cut[n.Region], s))
 			case names(victim, n):
 				f.out[n.Name] = append(f.out[n.Name], span{s.From, s.To + recovery})
+				if words[2] != "pause" && words[2] != "cut" {
+					f.stopped[n.Name] = append(f.stopped[n.Name], span{s.From, s.To + recovery})
+				}
 			default:
 				continue
 			}

@@ -105,6 +105,14 @@ func (k kind) shops() bool {
 	return slices.Contains([]kind{addition, repetition, look, peek, inventory, note, hearsay, lookUp, hold, lease, release}, k)
 }
 
+// decides reports whether the key's home answers, wherever that is at the time.
+func (k kind) decides() bool {
+	return slices.Contains([]kind{addition, repetition, look, hold, lease, release}, k)
+}
+
+// timed reports whether the limit of a read holds.
+func (k kind) timed() bool { return k.reads() || k.shops() && !k.decides() && k != note }
+
 func (k kind) reads() bool  { return k == get || k == watch || k == readBack }
 func (k kind) writes() bool { return k == set || k == del || k == fill }
 

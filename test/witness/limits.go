@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	readLimit     = second / 10
@@ -17,12 +20,12 @@ const (
 func (r *run) checkCalls(f faults, slack micros) {
 	var slowestNear, slowestFar micros
 	var longest, retried, excused, refusals, timed, inStall, stallsUsed int
-	for _, e := range r.events {
-		r.count(noAbort)
-		if e.Stuck || !e.answered() && !e.retryable() && !r.markOutlived(e, f) {
-			r.fail(noAbort, "a call that no retry cured", e)
-		} else if e.answered() && e.Tries[0].Outcome != "" {
-			retried++
+	for _, e := range slices.Concat(r.events, r.shopping) {
+		if !e.Kind.shops() { // checkDecisions judges those
+			r.require(noAbort, !e.Stuck && (e.answered() || e.retryable() || r.markOutlived(e, f)), "a call that no retry cured", e)
+			if e.answered() && e.Tries[0].Outcome != "" {
+				retried++
+			}
 		}
 		longest = max(longest, e.Token)
 		if e.Token > 0 {
@@ -31,8 +34,8 @@ func (r *run) checkCalls(f faults, slack micros) {
 				r.fail(tokenSize, fmt.Sprint("a token of ", e.Token, " characters"), e)
 			}
 		}
-		if e.Kind == readBack {
-			continue // these come from afar
+		if e.Kind == readBack || e.Kind.decides() {
+			continue // the first come from afar, and the record does not say when a home moved
 		}
 		limit, slowest := readLimit+slack, &slowestNear
 		if e.far != nil {
@@ -42,7 +45,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 			n, s := r.nodes[t.Node], r.common(e.from.Index, t.span())
 			// No time is promised for a write, so its silence is no refusal.
 			refused := t.Outcome != "" && t.Outcome != silent
-			slow := e.Kind.reads() && t.Took > limit
+			slow := e.Kind.timed() && t.Took > limit
 			mayRefuse := f.harmed(n, s) || f.crossed(e, s)
 			if mayRefuse {
 				excused++
@@ -67,7 +70,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 					r.fail(served, fmt.Sprintf("%s refused at %v after %v: %s", n.Name, t.At, t.Took, t.Outcome), e)
 				}
 			}
-			if e.Kind.reads() {
+			if e.Kind.timed() {
 				*slowest = max(*slowest, t.Took)
 				r.count(inTime)
 				if slow {

@@ -63,7 +63,7 @@ strike() {
 	echo "$from $EPOCHREALTIME $action $*" | tee -a faults.txt
 }
 
-actions=([2]=kill [3]=wipe [5]=pause [6]=cut [7]=restore) turn=$RANDOM
+actions=([2]=kill [3]=wipe [5]=pause [6]=cut [7]=restore) turn=$RANDOM tried=0 moved=0
 begin --delay
 while has_time; do
 	region=${regions[RANDOM % ${#regions[@]}]} seconds=$((RANDOM % 5)).$((RANDOM % 9 + 1))
@@ -84,7 +84,10 @@ while has_time; do
 		strike "${actions[turn]}" "$seconds" "${victims[@]}" ;;
 	esac
 	recover
-	wait "$move" || true
+	tried=$((tried + 1))
+	if wait "$move"; then moved=$((moved + 1)); fi
 done
 
 judge
+echo "$moved of $tried moves of the home succeeded"
+((3 * moved >= tried))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,23 +96,10 @@ func requireRightAnswers(t *testing.T, r *run) {
 	t.Helper()
 	r.printClocks(t.Output())
 	r.print(t.Output())
-	for _, p := range []promise{durable, causal, snapshots, spanning, fresh, tokenSize, noAbort, agreed, oneOrder, confined} {
-		if f := r.verdict[p]; f.checked == 0 || f.broken > 0 {
+	for p, f := range r.verdict {
+		if timed := slices.Contains([]promise{inTime, served, converged}, promise(p)); !timed && (f.checked == 0 || f.broken > 0) {
 			t.Errorf("%q: %d checked, %d broken", wording[p][0], f.checked, f.broken)
 		}
-	}
-	// A short run on a busy machine need not have every kind of decision, or a barrier.
-	var checked int
-	for _, p := range []promise{heldOnce, countedOnce, inOrder, cartWhole, decidedCausal} {
-		if checked += r.verdict[p].checked; r.verdict[p].broken > 0 {
-			t.Errorf("%q is broken", wording[p][0])
-		}
-	}
-	if f := r.verdict[synced]; f.broken > 0 {
-		t.Errorf("%q is broken", wording[synced][0])
-	}
-	if checked == 0 {
-		t.Error("no decision was checked")
 	}
 }
 

@@ -104,6 +104,14 @@ func newRun(records []*record, skew micros) (*run, error) {
 	slices.SortStableFunc(r.events, func(a, b *event) int { return cmp.Compare(a.when.From, b.when.From) })
 	r.shopping = slices.DeleteFunc(slices.Clone(r.events), func(e *event) bool { return !e.Kind.shops() })
 	r.events = slices.DeleteFunc(r.events, func(e *event) bool { return e.Kind.shops() })
+	for _, e := range r.shopping {
+		e.visited = map[string]micros{}
+		if len(e.After) > 0 { // a decision or a note may have brought any region into its token
+			for _, n := range r.nodes {
+				e.visited[n.Region] = e.when.From
+			}
+		}
+	}
 	return r, nil
 }
 
