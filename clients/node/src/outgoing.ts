@@ -4,7 +4,8 @@
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { ClientRequest, type IncomingMessage } from "node:http";
-import type { Duplex } from "node:stream";
+import { type Duplex, pipeline, type Readable, Transform } from "node:stream";
+import { WaypointError } from "./errors.js";
 import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
 import { around, Gate } from "./gate.js";
 import { Outlet } from "./outlet.js";
@@ -94,7 +95,8 @@ interface UndiciRequest {
   upgrade: string | null;
 }
 
-const isStream = (body: unknown): body is AsyncIterable<unknown> => Symbol.asyncIterator in Object(body);
+const isReadable = (body: unknown): body is Readable => typeof (body as Partial<Readable> | null)?.pipe === "function";
+const isStream = (body: unknown): body is AsyncIterable<unknown> => (isReadable(body) ? !body.readableEnded : Symbol.asyncIterator in Object(body));
 
 /** Passes each piece of a body on, and its end, once the request's header stands for all that the session has done. */
 async function* covered<T>(body: AsyncIterable<T>, outlet: Outlet): AsyncGenerator<T> {
@@ -105,6 +107,17 @@ async function* covered<T>(body: AsyncIterable<T>, outlet: Outlet): AsyncGenerat
   await outlet.cover();
 }
 
+/** The same for a Readable, whose methods undici goes on using. It is left unread until undici reads, since a retry may need it. */
+function coveredReadable(body: Readable, outlet: Outlet): Readable {
+  const pass = (done: (error?: Error | null, piece?: unknown) => void, piece?: unknown) => void Promise.resolve(outlet.cover()).then(() => done(null, piece), done);
+  const passed = new Transform({ objectMode: true, highWaterMark: 1, transform: (piece, _, done) => pass(done, piece), flush: pass });
+  // undici hears of each failure through listeners of its own.
+  return passed.on("error", () => {}).once("resume", () => pipeline(body, passed, () => {}));
+}
+
+/** The method of a request that takes the socket after a switch of protocols: up to undici 7, and from 8. */
+const SWITCH_METHODS = ["onUpgrade", "onRequestUpgrade"];
+
 subscribe("undici:request:create", (message) => {
   const { request } = message as { request: UndiciRequest };
   const { headers, body, upgrade } = request;
@@ -112,11 +125,16 @@ subscribe("undici:request:create", (message) => {
   const given = isText ? [...headers.matchAll(/^(.+?): (.*)$/gm)].map(([, name, value]): Field => [name!, value]) : pairsOf(headers);
   const fields = refreshed(request, given, isStream(body) || Boolean(upgrade));
   if (!fields) return;
+  const onSwitch = SWITCH_METHODS.find((name) => name in request);
+  if (upgrade && !onSwitch) {
+    process.emitWarning(new WaypointError("UNSUPPORTED", "this version of undici hides a WebSocket's socket, so its server will refuse it; use the package ws"));
+    fields.push([HEADER, "unsupported"]);
+  }
   request.headers = isText ? fields.map(([name, value]) => `${name}: ${value}\r\n`).join("") : fields.flat();
   const from = sent.get(request)!;
-  if (from.outlet && isStream(body)) request.body = covered(body, from.outlet);
-  // undici does not publish such a response.
-  if (upgrade) around(request, "onUpgrade", (pass, [, fields, socket]) => (receiveSwitch(from, fields as Fields, socket as Duplex), pass()));
+  if (from.outlet && isStream(body)) request.body = isReadable(body) ? coveredReadable(body, from.outlet) : covered(body, from.outlet);
+  // undici does not publish that socket.
+  if (upgrade && onSwitch) around(request, onSwitch, (pass, [, fields, socket]) => (receiveSwitch(from, fields as Fields, socket as Duplex), pass()));
 });
 
 /** Has `listener` hear an event of undici's for the requests that name a session. */
