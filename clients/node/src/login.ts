@@ -1,19 +1,26 @@
-// express-session saves a user's data inside `end`, when a browser may have acted on a stream's first bytes. So data that has
-// changed by the first write is saved then, and the stream waits for that. Any response waits for a `save`, `destroy` or
-// `regenerate` that its handler has begun.
+// express-session saves a user's data inside `end`, when a browser may have acted on a stream's first bytes. So a session that has
+// changed, or been replaced or removed, by the first write is stored then, and the stream waits for that. Any response
+// waits for a `save`, `destroy` or `regenerate` that its handler has begun.
 import { AsyncResource } from "node:async_hooks";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { around, fail, isChunk, MAX_WAITING_LENGTH } from "./gate.js";
 import { enter, type Scope } from "./scope.js";
 
+interface Store {
+  /** Whether a session that is taken from its request is then destroyed. Only `expressSessions` tells. */
+  destroysUnset?: boolean;
+  destroy(id: unknown, done: (error?: Error) => void): void;
+}
+
 interface Data {
+  id?: unknown;
   save(done: (error?: Error) => void): void;
 }
 
 const isData = (value: unknown): value is Data => typeof (value as Partial<Data> | null)?.save === "function";
 
 /** The cookie's expiry changes with every request. */
-const textOf = (data: unknown) => (isData(data) ? JSON.stringify({ ...data, cookie: undefined }) : undefined);
+const textOf = (data: unknown) => (isData(data) ? JSON.stringify([data.id, { ...data, cookie: undefined }]) : undefined);
 
 /**
  * Returns a call that puts back the length as it is now. `finished` is false while an end waits, so a second
@@ -38,7 +45,7 @@ export class Login {
   /** The application's calls, in order, while the response waits for those. */
   #waiting: (() => void)[] | undefined;
 
-  constructor(private readonly request: IncomingMessage & { session?: unknown }, private readonly response: ServerResponse, private readonly scope: Scope) {
+  constructor(private readonly request: IncomingMessage & { session?: unknown; sessionID?: unknown; sessionStore?: Store }, private readonly response: ServerResponse, private readonly scope: Scope) {
     if ("session" in request) return; // it was loaded outside any session, so it is not kept in the cache
     Object.defineProperty(request, "session", { configurable: true, enumerable: true, get: () => this.#data, set: (data: unknown) => this.#take(data) });
   }
@@ -50,6 +57,17 @@ export class Login {
     } catch {
       return false; // express-session reports that
     }
+  }
+
+  /** What makes now the change of the store that express-session would make at the response's end, if any. */
+  #dueChange(): ((done: (error?: Error) => void) => void) | undefined {
+    const [data, { session, sessionID, sessionStore }] = [this.#data, this.request];
+    if (data === session && isData(data)) return this.#changed ? (done) => data.save(done) : undefined;
+    if (data != null || !sessionStore?.destroysUnset) return undefined;
+    return (done) => {
+      const args: [typeof done] = [done];
+      this.#follow(() => sessionStore.destroy(sessionID, ...args), args);
+    };
   }
 
   #take(data: unknown): void {
@@ -117,11 +135,10 @@ export class Login {
     const begin = () => {
       if (begun) return;
       begun = true;
-      const data = this.#data;
-      const unsaved = data === this.request.session && isData(data) && this.#changed;
-      if (!unsaved && this.#underWay.size === 0) return;
+      const change = this.#dueChange();
+      if (!change && this.#underWay.size === 0) return;
       fixHeader();
-      if (unsaved) enter(this.scope, () => data.save((error) => (failure = error)));
+      if (change) enter(this.scope, () => change((error) => (failure = error)));
       wait();
     };
     const finish = (end: () => unknown) => {

@@ -1,7 +1,7 @@
 // A store for express-session whose calls are in the request's session, so that a login or a logout is known wherever the
 // user's next request lands. express-session tells a store nothing of the request, so each request gets a store of its own.
 import type { IncomingMessage } from "node:http";
-import type { Change, Handle } from "./client.js";
+import type { Change } from "./client.js";
 import { WaypointError } from "./errors.js";
 import { checkedTtl, checkKey } from "./words.js";
 
@@ -15,7 +15,8 @@ export interface StoreOptions {
 const DEFAULT_LIFE_MS = 30 * 86_400_000;
 
 interface Data {
-  cookie: { maxAge?: number | null };
+  /** Its age is no number if it lasts until the browser closes. */
+  cookie: { originalMaxAge?: unknown };
 }
 
 type Done = (error: unknown, data?: unknown) => void;
@@ -25,34 +26,64 @@ type Handler = (request: never, response: never, next: (error?: unknown) => void
  * A login creates a "live" key, which nothing writes again, and a logout deletes it. So no save from a request that
  * overlaps the logout, or from a region that is cut off, can undo it.
  */
-function methodsFor(cache: Handle, prefix: string, lifeMs: number, rolling: boolean): object {
+function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, lifeMs: number, rolling: boolean): object {
+  const { cache } = request;
   const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`] as const;
   /** The logins that this request has found, begun or ended. */
   const met = new Set<string>();
-  const answer = (done: Done | undefined, work: () => Promise<unknown>) =>
-    void work().then(
+  /** The cookie's, if it was not found. express-session then forgets it, though another region may have it. */
+  let unseen: string | undefined;
+  let last: Promise<unknown> = Promise.resolve();
+  /** The calls take effect in the order in which they were made. */
+  const answer = (done: Done | undefined, work: () => Promise<unknown>) => {
+    last = last.then(work).then(
       (data) => done && process.nextTick(done, null, data),
       (error: Error) => (done ? process.nextTick(done, error) : process.emitWarning(error)),
     );
-
-  const get = (id: string, done: Done) =>
+  };
+  const read = async (id: string): Promise<Data | null> => {
+    const [live, data] = await cache.mget(keysOf(id));
+    return live && data && JSON.parse(String(data));
+  };
+  /**
+   * Stores what `merge` makes of the data that is there. A session that has ended since this request met it stays ended:
+   * its user may have logged out with no cookie to tell of it.
+   */
+  const save = (id: string, data: Data, done: Done | undefined, merge: (given: Data, stored: Data | null) => Data) => {
+    const copy = (async (): Promise<Data> => JSON.parse(JSON.stringify(data)))();
+    copy.catch(() => {}); // it is reported in its turn
     answer(done, async () => {
-      const [live, data] = await cache.mget(keysOf(id));
-      if (!live || !data) return null;
-      met.add(id);
-      return JSON.parse(String(data));
-    });
-  const set = (id: string, data: Data, done?: Done) =>
-    answer(done, async () => {
-      const [[liveKey, key], ttlMs] = [keysOf(id), data.cookie.maxAge ?? lifeMs];
-      const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(data), ttlMs } : { key, value: null }];
-      if (!met.has(id)) changes.push({ key: liveKey, value: "1", ttlMs: Math.max(ttlMs, lifeMs) });
+      const given = await copy;
+      const stored = met.has(id) ? await read(id) : null;
+      if (met.has(id) && !stored) return;
+      // express-session gives the cookie its whole age again as the response leaves, which may be after this save.
+      const [[liveKey, key], age] = [keysOf(id), given.cookie.originalMaxAge];
+      const ttlMs = typeof age === "number" ? age : lifeMs;
+      const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(merge(given, stored)), ttlMs } : { key, value: null }];
+      if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: Math.max(ttlMs, lifeMs) });
       await cache.atomic(changes);
       met.add(id);
     });
-  const destroy = (id: string, done?: Done) => answer(done, () => (met.add(id), cache.atomic(keysOf(id).map((key) => ({ key, value: null })))));
+  };
+
+  const get = (id: string, done: Done) =>
+    answer(done, async () => {
+      const data = await read(id);
+      if (data) met.add(id);
+      else if (id === request.sessionID) unseen ??= id;
+      return data;
+    });
+  const set = (id: string, data: Data, done?: Done) => save(id, data, done, (given) => given);
+  const touch = (id: string, data: Data, done?: Done) => save(id, data, done, (given, stored) => ({ ...(stored ?? given), cookie: given.cookie }));
+  const destroy = (id: string, done?: Done) => {
+    const ids = unseen !== undefined && id === request.sessionID ? [id, unseen] : [id];
+    answer(done, async () => {
+      for (const each of ids) met.add(each);
+      await cache.atomic(ids.flatMap(keysOf).map((key) => ({ key, value: null })));
+    });
+  };
   // Only a rolling cookie outlasts its last save. Otherwise a request that changes nothing writes nothing.
-  return { get, set, destroy, touch: rolling ? set : undefined };
+  return { get, set, destroy, touch: rolling ? touch : undefined };
 }
 
 /**
@@ -60,7 +91,7 @@ function methodsFor(cache: Handle, prefix: string, lifeMs: number, rolling: bool
  *
  * @param session The express-session module.
  */
-export function expressSessions<Options extends { store?: unknown; rolling?: boolean }, Made extends Handler>(
+export function expressSessions<Options extends { store?: unknown; rolling?: boolean; unset?: string }, Made extends Handler>(
   session: ((options: Options) => Made) & { Store: abstract new () => object },
   options: NoInfer<Options>,
   { prefix = "sess:", lifeMs = DEFAULT_LIFE_MS }: StoreOptions = {},
@@ -68,9 +99,12 @@ export function expressSessions<Options extends { store?: unknown; rolling?: boo
   if (options.store) throw new WaypointError("INVALID", "expressSessions makes the store, so leave that option out");
   checkKey(`${prefix}{}`);
   const life = checkedTtl(lifeMs);
-  class Store extends session.Store {}
-  const handlerFor = (cache: Handle) => session({ ...options, store: Object.assign(new Store(), methodsFor(cache, prefix, life, options.rolling === true)) });
+  class Store extends session.Store {
+    /** For login.ts. */
+    readonly destroysUnset = options.unset === "destroy";
+  }
+  const handlerFor = (request: IncomingMessage) => session({ ...options, store: Object.assign(new Store(), methodsFor(request, prefix, life, Boolean(options.rolling))) });
   const handler: Handler = (request: IncomingMessage, response, next) =>
-    request.cache ? handlerFor(request.cache)(request as never, response, next) : next(new WaypointError("NOSESSION", "put middleware({ cache }) before expressSessions"));
+    request.cache ? handlerFor(request)(request as never, response, next) : next(new WaypointError("NOSESSION", "put middleware({ cache }) before expressSessions"));
   return handler as Made;
 }

@@ -356,3 +356,16 @@ def test_racing_constants_leave_the_first_in_both_regions(cluster: Cluster) -> N
             with Session():
                 caches["default"].client.sync()
                 assert [*given, caches["default"].get(key)] == ["default"] * 3
+
+
+@pytest.mark.parametrize("loads", [False, True])
+def test_logout_ends_a_session_that_its_region_does_not_see(
+    cache: Any, loads: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key = logged_in().session_key
+    behind_the_cut = SessionStore(key)
+    monkeypatch.setattr(behind_the_cut, "_latest", lambda *keys: [None] * len(keys))
+    if loads:
+        assert behind_the_cut.get("user") is None
+    behind_the_cut.flush()
+    assert SessionStore(key).load() == {}

@@ -44,6 +44,9 @@ class SessionStore(SessionBase):
         if not isinstance(self._cache, WaypointCache):
             raise ImproperlyConfigured("SESSION_CACHE_ALIAS must name a waypoint.django.cache.WaypointCache")
         super().__init__(session_key)
+        self._given_key = (
+            self.session_key
+        )  # `load` forgets one that it does not find, though another region may have it
 
     def load(self) -> dict[str, Any]:
         data = self._read(self.session_key) if self.session_key else None
@@ -82,8 +85,9 @@ class SessionStore(SessionBase):
             raise UpdateError
 
     def delete(self, session_key: str | None = None) -> None:
-        if session_key := session_key or self.session_key:
-            for key in self._keys(session_key)[:2]:
+        """It writes whether or not it sees the session, which may live on behind a cut."""
+        for each in {session_key} if session_key else {self.session_key, self._given_key}:
+            for key in self._keys(each)[:2] if each else ():
                 self._remove(key)
 
     @classmethod
@@ -131,8 +135,7 @@ class SessionStore(SessionBase):
         self._write_until(store, lambda: before == value or self._latest(key) != [before])
 
     def _remove(self, key: str) -> None:
-        if self._latest(key) != [None]:
-            self._write_until(partial(self._cache.client.delete, key), lambda: self._latest(key) == [None])
+        self._write_until(partial(self._cache.client.delete, key), lambda: self._latest(key) == [None])
 
     def _write_until(self, write: Callable[[], None], shows: Callable[[], bool]) -> None:
         backend = self._cache.client._commands.backend

@@ -1,0 +1,111 @@
+// expressSessions on a fake, which shows a request only the writes that its cookies cover.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { ServerResponse } from "node:http";
+import { createRequire } from "node:module";
+import { test, type TestContext } from "node:test";
+import { promisify } from "node:util";
+import { expressSessions, FakeClient, middleware } from "../src/index.js";
+import { serve, signal } from "./serve.js";
+
+const session = createRequire(new URL("../../../../test/compat/clients/", import.meta.url))("express-session");
+const HOUR = 3_600_000;
+
+interface Data {
+  user?: string;
+  cart?: string;
+  cookie: { expires: unknown };
+  save(done: () => void): void;
+  destroy(done: () => void): void;
+  regenerate(done: () => void): void;
+}
+type Page = (request: { session: Data }, response: ServerResponse) => unknown;
+
+const call = (data: Data, method: "save" | "destroy" | "regenerate") => promisify(data[method]).call(data);
+const common: Record<string, Page> = {
+  "/login": ({ session }) => (session.user = "ada"),
+  "/logout": ({ session }) => call(session, "destroy"),
+  "/me": ({ session }, response) => response.end([session.user ?? "nobody", session.cart].join(" ").trim()),
+};
+
+async function site(t: TestContext, options: object, pages: Record<string, Page> = {}) {
+  const client = new FakeClient();
+  t.after(() => client.close());
+  const carry = middleware({ cache: client, isEntryPoint: () => true });
+  const logins = expressSessions<object, typeof session>(session, { secret: "s", resave: false, saveUninitialized: false, cookie: { maxAge: HOUR }, ...options });
+  const url = await serve(t, (request, response) =>
+    carry(request, response, () => logins(request, response, async () => (await { ...common, ...pages }[request.url!]!(request as never, response), response.end()))),
+  );
+  const visit = async (path: string, cookies = jar) => {
+    const reply = await fetch(url + path, { headers: { cookie: [...cookies.values()].join("; ") } });
+    for (const cookie of reply.headers.getSetCookie()) if (!cookie.includes("Max-Age=0")) cookies.set(cookie.split("=")[0]!, cookie.split(";")[0]!);
+    return reply.text();
+  };
+  const jar = new Map<string, string>();
+  return { client, visit, jar };
+}
+
+test("a login whose cookie lasts until the browser closes is stored", async (t) => {
+  const { visit } = await site(t, {}, { "/brief": ({ session }) => ((session.user = "ada"), (session.cookie.expires = false)) });
+  await visit("/brief");
+  assert.equal(await visit("/me"), "ada");
+});
+
+test("a session that its handler saves lasts as long as the renewed cookie", async (t) => {
+  const { client, visit } = await site(t, {}, { "/save": ({ session }) => ((session.cart = "12A"), call(session, "save")) });
+  await visit("/login");
+  const now = Date.now;
+  t.mock.method(Date, "now", () => now() + 0.75 * HOUR);
+  client.advance(0.75 * HOUR);
+  await visit("/save");
+  client.advance(0.75 * HOUR);
+  assert.equal(await visit("/me"), "ada 12A");
+});
+
+for (const saves of [false, true]) {
+  test(`a long request that ${saves ? "saves" : "touches"} a session does not bring it back once it has ended`, async (t) => {
+    const [loaded, over] = [signal(), signal()];
+    const { client, visit } = await site(t, { rolling: true }, { "/poll": async ({ session }) => (loaded.resolve(), await over.promise, saves && (session.cart = "12A")) });
+    await visit("/login");
+    const poll = visit("/poll");
+    await loaded.promise;
+    client.advance(2 * HOUR);
+    await visit("/logout", new Map()); // the browser has dropped its cookies
+    over.resolve();
+    await poll;
+    assert.equal(await visit("/me"), "nobody");
+  });
+}
+
+test("a touch keeps what another request has saved meanwhile", async (t) => {
+  const [loaded, over] = [signal(), signal()];
+  const { client, visit } = await site(t, { rolling: true }, { "/poll": () => (loaded.resolve(), over.promise), "/add": ({ session }) => (session.cart = "12A") });
+  await visit("/login");
+  const poll = visit("/poll");
+  await loaded.promise.then(() => visit("/add"));
+  client.settle();
+  over.resolve();
+  await poll;
+  assert.equal(await visit("/me"), "ada 12A");
+});
+
+test("a logout ends a session that its region does not see", async (t) => {
+  const { client, visit, jar } = await site(t, {});
+  await visit("/login");
+  await visit("/logout", new Map([...jar].filter(([name]) => name === "connect.sid")));
+  client.settle();
+  assert.equal(await visit("/me"), "nobody");
+});
+
+const changes: Record<string, [user: string, change: Page]> = {
+  "a session that is unset": ["nobody", (request) => Reflect.set(request, "session", null)],
+  "a new ID for the same data": ["ada", async (request) => (await call(request.session, "regenerate"), (request.session.user = "ada"))],
+};
+for (const [name, [user, change]] of Object.entries(changes)) {
+  test(`a file does not overtake ${name}`, async (t) => {
+    const sendFile: Page = async (request, response) => (await change(request, response), response.setHeader("content-length", 4).write("done"), once(response, "close"));
+    const { visit } = await site(t, { unset: "destroy" }, { "/file": sendFile });
+    await visit("/login");
+    assert.deepEqual([await visit("/file"), await visit("/me")], ["done", user]);
+  });
+}
