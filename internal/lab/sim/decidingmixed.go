@@ -195,8 +195,8 @@ func (c *caller) writeBlind(k *mixedKey) {
 	}
 	call, made := k.begin(c, oracle.Blind, e.op.Plain, words...), cmp.Or(e.op.ID.Time, w.now+w.offset)
 	e.judge = func(*gateway.Op) {
-		// One that commits later than this may lose to a decision that missed it.
-		call.Certain = call.Certain || w.moment().Clock+w.tuning.Heartbeat < made+w.tuning.Grace/2
+		// One that commits as its ID lapses may lose to a decision that missed it.
+		call.Certain = call.Certain || w.moment().Clock+w.tuning.Heartbeat < made+w.tuning.Grace
 	}
 	c.finish(k, e)
 }

@@ -41,7 +41,7 @@ func (d *Decider) evaluate() *batch {
 	})
 	slices.SortFunc(b.changed, func(x, y *cell) int { return bytes.Compare(x.key, y.key) })
 	for _, changed := range b.changed {
-		b.Results = append(b.Results, changed.result())
+		b.Results = append(b.Results, changed.datedResult())
 	}
 	clear(d.cells)
 
@@ -101,7 +101,7 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 	if cell == nil {
 		return false
 	}
-	if ahead := max(c.now, cell.now, c.name.Time-nodeview.MaxLead) - b.Time; ahead > 0 {
+	if ahead := max(c.now, cell.now, c.Date.Time-aboveToken, c.name.Time-nodeview.MaxLead) - b.Time; ahead > 0 {
 		if ahead > d.Env.Tuning.WriteWait/4 {
 			d.hold(c)
 		}
@@ -135,6 +135,7 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 	}
 	if changed {
 		b.bytes += len(next.Value) - len(cell.state.Value)
+		cell.redate(&next, c.date(b))
 		cell.become(next)
 	}
 	if c.writes {

@@ -1,7 +1,6 @@
 package decider
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
@@ -27,8 +26,6 @@ type call struct {
 	// proposed says that it has been in a batch, which may have been chosen. Reply is from the last of those.
 	proposed bool
 	reply    keycmd.Reply
-	// held says that its gateway has been asked for more time.
-	held bool
 }
 
 func (c *call) key() []byte     { return c.data[:c.keyBytes:c.keyBytes] }
@@ -61,10 +58,14 @@ func (d *Decider) Take(from topology.NodeID, req *wire.Request) {
 	}
 }
 
-// lapsed reports whether it has refused a call, since its gateway has given up by a time.
+// lapsed reports whether it has refused a call, since its gateway may have given up by a time.
+//
+// One that was asked for more time may never have heard that, so it must send another copy.
 func (d *Decider) lapsed(c *call, now stamp.Time) bool {
 	lapsed := now > c.Until
-	if lapsed {
+	if lapsed && c.Held {
+		d.refuse(c, wire.Raise)
+	} else if lapsed {
 		d.refuse(c, wire.Elsewhere)
 	}
 	return lapsed
@@ -72,8 +73,8 @@ func (d *Decider) lapsed(c *call, now stamp.Time) bool {
 
 // hold asks a call's gateway for more time, once.
 func (d *Decider) hold(c *call) {
-	if !c.held {
-		c.held, c.Until = true, max(c.Until, d.Env.Now+nodeview.MaxHold)
+	if !c.Held {
+		c.Held = true
 		d.Replica.Reply(c.from, d.newReply(c, wire.Held))
 	}
 }

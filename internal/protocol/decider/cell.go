@@ -20,8 +20,9 @@ type cell struct {
 	retimed stamp.Version
 	past    stamp.Vector
 	now     stamp.Time
-	// version is that of the result.
+	// version and dates are those of the result; see place.go.
 	version stamp.Version
+	dates   mvcc.Dates
 	// marked says that an atomic write may beat the base. Unsure says that the key has no value here, but
 	// that a blind one could come back: by a change of its TTL, or from a replica that has not evicted it.
 	marked, unsure bool
@@ -60,12 +61,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 		c.unsure = !mvcc.Blank(base.Version) || d.Replica.Evicts()
 	}
 
-	// Other replicas may have tombstones that this one has purged, or fills from their purge lines.
-	lift := b.Since - d.Env.Tuning.Grace/2
-	if c.marked {
-		lift = min(lift, marks[0].Version.Time-1)
-	}
-	c.version = mvcc.VersionAfter(&base, max(lift, lostAt+1))
+	c.version, c.dates = mvcc.VersionAfter(&base, max(d.lift(&base, marks, b), lostAt+1)), mvcc.DatesOf(&base)
 	c.base = mvcc.Record{Version: base.Version, Expires: base.Expires}
 
 	b.work += len(base.Value)

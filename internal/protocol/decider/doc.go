@@ -20,7 +20,7 @@
 //  4. A call is answered only once its batch's receipts are secure. They outlive its ID.
 //  5. A decision reads as any reader does, and depends on its token and on what it read.
 //  6. Time, view and stamps never go back between batches.
-//  7. A result's version lies just above the one that it read, so a concurrent blind write beats it.
+//  7. A result's version lies below every write that it has missed. Its date says when it counts as made.
 //  8. Only a decider derives a record from a decided one; see mvcc/decided.go.
 //  9. A decision that finds no value makes sure that none comes back.
 //  10. An open proposal keeps the tombstones that may beat its results.
@@ -33,6 +33,7 @@
 //	what it needs of its replica     replica
 //	claim, propose and publish       decider, turn
 //	one batch                        batch, cell, watch, result
+//	a result among other writes      place
 //	calls and their answers          call, answers
 //	finding a receipt                index
 //	moves of a home, and losses      homes

@@ -69,7 +69,7 @@ func (g *Gateway) Expire() {
 	for _, op := range g.ops {
 		switch {
 		case op == nil:
-		case g.env.Mono >= op.deadline && !g.isOnItsWay(op) && !g.mayYetBeConfirmed(op):
+		case g.env.Mono >= op.deadline && g.env.Mono >= op.runsUntil && !g.isOnItsWay(op) && !g.mayYetBeConfirmed(op):
 			for i := range op.parts {
 				g.noteOutage(op, &op.parts[i])
 			}

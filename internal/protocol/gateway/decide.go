@@ -15,8 +15,9 @@ import (
 // decide has a key's home run a command; see package decider.
 //
 // A Plain one first reads its key, so that its token covers the writes which this region has acknowledged.
-// Any other does so only if the home sends it back, as it does if the key has marks. Should that read find
-// a value which is only in a commit record, the key is given it, since a decider looks at no other shard.
+// So does one that has waited, or that follows plain writes. Any other does so only if the home sends it
+// back, as it does if the key has marks. Should that read find a value which is only in a commit record,
+// the key is given it, since a decider looks at no other shard.
 type decide struct {
 	write
 	// command is nil in an Expire, until that finds a decided record.
@@ -56,7 +57,7 @@ func (c *decide) start(g *Gateway) {
 	if !g.plan(c.Op, c.Keys) {
 		return
 	}
-	if !c.looks {
+	if c.looks = c.looks || g.needsGuard(c.Op) || c.followsPlainWrites(g); !c.looks {
 		c.send(g)
 		return
 	}
@@ -67,6 +68,13 @@ func (c *decide) start(g *Gateway) {
 	c.unapplied = nil
 	g.startRound(c.Op, wire.Fresh)
 }
+
+// followsPlainWrites reports whether its connection has made writes that the key's home may have yet to see.
+func (c *decide) followsPlainWrites(g *Gateway) bool {
+	return c.afterPlainWrites() && g.env.Scopes.HomeOf(c.Keys[0], g.env.Map).Region != g.home
+}
+
+func (op *Op) afterPlainWrites() bool { return op.Follows != 0 || len(op.Own) > 0 }
 
 func (c *decide) next(g *Gateway) {
 	switch verb := c.request.Verb; {
@@ -141,8 +149,21 @@ func (c *decide) send(g *Gateway) {
 	args := &c.request.Write
 	args.Step, args.Above, args.Homebound = wire.DecideStep, c.Token.Now, false
 	args.Record = mvcc.Record{Version: cmp.Or(c.ID, c.version), Value: c.command}
-	args.Decision = wire.Decision{Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks, Watch: c.Watch}
+	args.Decision = wire.Decision{
+		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks, Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
+	}
 	g.startRound(c.Op, wire.Write)
+}
+
+// date returns when the decision counts as made, or zero to leave that to its home. A client's ID may be of any age.
+func (c *decide) date() stamp.Version {
+	if c.FixedVersion {
+		return c.messageVersion()
+	}
+	if c.lacksID() {
+		return c.version
+	}
+	return stamp.Version{}
 }
 
 // checkHome refuses at once a call that would wait in vain for its key's home.

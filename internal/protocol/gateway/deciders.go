@@ -84,7 +84,11 @@ func (g *Gateway) keepsDecider(p *part, age stamp.Time) bool {
 	return age < deciderSilences*patience
 }
 
-// givesUpAt returns the cluster time after which the Op is refused, unless a replica asks for more.
+// givesUpAt returns the cluster time up to which a new copy of a decision may run. The Op does
+// not time out sooner, or that copy could undo what its client writes next.
 func (g *Gateway) givesUpAt(op *Op) stamp.Time {
-	return g.env.Now + op.deadline - g.env.Mono + min(queueStages*g.Queueing(), maxQueueing)
+	if op.decides() {
+		op.runsUntil = max(op.runsUntil, op.deadline+min(queueStages*g.Queueing(), maxQueueing))
+	}
+	return g.env.Now + op.runsUntil - g.env.Mono
 }

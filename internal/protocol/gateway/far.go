@@ -76,7 +76,7 @@ func (g *Gateway) routeTo(set topology.RegionSet, op *Op) (route farRoute) {
 		}
 		return -g.env.Cut[r]
 	}
-	if op.Plain || op.is(forWrites) || op.lacksID() {
+	if op.Plain || op.is(forWrites) || op.lacksID() || op.Kind == Decide && op.afterPlainWrites() {
 		live = live[:min(len(live), 1)]
 	}
 	slices.SortStableFunc(live, func(a, b stamp.Region) int { return cmp.Compare(rank(a), rank(b)) })

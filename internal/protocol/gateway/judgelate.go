@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -43,7 +44,8 @@ func (g *Gateway) judgeLate(d *dated) lateVerdict {
 	} else if s, arrived := g.stallOf(d.Op); s != nil {
 		since, liesBelow := arrived+leastPatience+s.toClock, g.datedByArrival(d)
 		clashes = slices.ContainsFunc(d.Results, func(r Result) bool {
-			return (!liesBelow || !d.mayLieBelow(r.deleted)) && d.anothersSince(&r, since) && !g.gaveSinceStall(r.Version)
+			losesTo := liesBelow && d.mayLieBelow(r.deleted) && r.made() == r.Version
+			return !losesTo && d.anothersSince(&r, since) && !g.gaveSinceStall(r.made())
 		})
 		undoesTTL = d.retimedSince(since, g.gaveSinceStall)
 	}
@@ -88,7 +90,8 @@ func (g *Gateway) overtaken(op *Op) bool {
 		return true
 	}
 	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return r.Version.Time > max(op.Gap.After, g.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before && !op.owns(r.Version.Time)
+		at := op.writtenAt(&r)
+		return at > max(op.Gap.After, g.pauses.before(came-op.Gap.Ago)+toClock) && at < op.Gap.Before && !op.owns(at)
 	})
 }
 
@@ -101,13 +104,36 @@ func (g *Gateway) guardedSince(op *Op) stamp.Time {
 
 // anothersSince reports whether a key was written after a time, and not by the Op's connection.
 func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
-	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !op.owns(r.Version.Time)
+	at := op.writtenAt(r)
+	return at > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !op.owns(at)
+}
+
+// writtenAt returns the time of the key's last write that the Op could undo.
+func (op *Op) writtenAt(r *Result) stamp.Time {
+	if op.buildsOn(r) {
+		return r.Version.Time
+	}
+	return r.made().Time
+}
+
+// buildsOn reports whether the Op is a decision that undoes no other, as one that adds to a counter.
+func (op *Op) buildsOn(r *Result) bool {
+	return op.Kind == Decide && (op.Watch != nil || keycmd.UndoesNothing(op.Value, r.Found))
+}
+
+// made returns when the key's last write counts as made. A decided version does not tell.
+func (r *Result) made() stamp.Version {
+	if r.date == (stamp.Version{}) || r.date.Time < r.Version.Time {
+		return r.Version
+	}
+	return r.date
 }
 
 // retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
 // undoes none: the key is gone in either order. Excused, unless nil, tells which do not count.
 func (op *Op) retimedSince(since stamp.Time, excused func(stamp.Version) bool) bool {
 	return !op.is(erases) && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return op.anothersSince(&Result{Version: r.retimed}, since) && (excused == nil || !excused(r.retimed))
+		return (r.date == stamp.Version{} || !op.buildsOn(&r)) && op.anothersSince(&Result{Version: r.retimed}, since) &&
+			(excused == nil || !excused(r.retimed))
 	})
 }

@@ -38,7 +38,7 @@ func (g *Gateway) readVersions(op *Op) {
 	g.startRound(op, wire.Fresh)
 }
 
-// standing judges the write by the version that one of its keys has.
+// standing judges the write by when one of its keys was last written.
 func (w *write) standing(found stamp.Version) standing {
 	own := w.version
 	made := found == own || mvcc.OfLaterStep(found, own)
@@ -63,7 +63,7 @@ func (w *write) standing(found stamp.Version) standing {
 func (g *Gateway) settleByVersions(w *write) (ended bool) {
 	worst := repeated
 	for i := range w.Results {
-		worst = max(worst, w.standing(w.Results[i].Version))
+		worst = max(worst, w.standing(w.Results[i].made()))
 	}
 	if worst == open {
 		return false
@@ -82,4 +82,15 @@ func (g *Gateway) settleByVersions(w *write) (ended bool) {
 		g.finish(w.Op, errSuperseded)
 	}
 	return true
+}
+
+// outdated returns the refusal of a write that would erase a later decision.
+func (g *Gateway) outdated(op *Op) error {
+	switch {
+	case op.FixedVersion:
+		return errSuperseded
+	case op.lacksID():
+		return errOvertaken
+	}
+	return g.badID("ID is older than a decision of its key")
 }

@@ -20,7 +20,7 @@ import (
 func (s *writes) writeOnArrival(from topology.NodeID, req *wire.Request) {
 	switch {
 	case s.hasPastOf(req), s.env.Tuning.Has(nodeview.OverlookCuts):
-		s.writeOrHold(from, req)
+		s.writeInOrder(from, req)
 	case !s.current:
 		s.refuse(from, req.ID, wire.Elsewhere)
 	case len(s.earlyWrites) >= maxWaiters:
@@ -43,7 +43,7 @@ func (s *writes) hasPastOf(req *wire.Request) bool {
 func (s *writes) releaseEarly() {
 	s.earlyWrites = slices.DeleteFunc(s.earlyWrites, func(w *waiter) bool {
 		if s.hasPastOf(&w.req) {
-			s.writeOrHold(w.node, &w.req)
+			s.writeInOrder(w.node, &w.req)
 			return true
 		}
 		r, _ := s.env.Awaits(&w.req.Cut, s.Horizon)

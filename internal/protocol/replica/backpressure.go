@@ -127,11 +127,16 @@ func (s *writes) writeOrHold(from topology.NodeID, req *wire.Request) {
 
 // holdWrite returns a copy of a write, whose gateway is told to wait.
 func (s *writes) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
+	w := s.copyWrite(from, req)
+	w.req.Write.Decision.Held = true
+	s.refuse(from, req.ID, wire.Held)
+	return w
+}
+
+func (s *writes) copyWrite(from topology.NodeID, req *wire.Request) *waiter {
 	w := s.reads.newWaiter(from, req)
 	w.req.Write.Record.Value = bytes.Clone(req.Write.Record.Value)
 	w.req.Write.Record.History = bytes.Clone(req.Write.Record.History)
-	w.req.Write.Decision.Until = max(req.Write.Decision.Until, min(req.Write.Decision.Until, s.env.Now)+nodeview.MaxHold)
-	s.refuse(from, req.ID, wire.Held)
 	return w
 }
 

@@ -103,6 +103,7 @@ type groupUses struct {
 	streams    *streams
 	reads      interface{ retryReads() }
 	decisions  interface{ progressed() }
+	writes     interface{ releaseReported() }
 	copying    interface {
 		copyChanges(peer topology.NodeID)
 	}
@@ -339,7 +340,7 @@ func (s *Replica) joinParts() {
 	s.group.groupUses = groupUses{
 		holdings: h, neighbours: &s.neighbours, history: &s.history, journal: &s.journal, exposure: &s.exposure,
 		acks: &s.acks, intake: &s.intake, repair: &s.repair, streams: &s.streams, reads: &s.reads,
-		copying: &s.copying, audit: &s.audit, inquiry: &s.inquiry, joining: &s.joining, decisions: &s.decisions,
+		copying: &s.copying, audit: &s.audit, inquiry: &s.inquiry, joining: &s.joining, decisions: &s.decisions, writes: &s.writes,
 	}
 	s.reads.readsUses = readsUses{
 		holdings: h, leases: &s.leases, neighbours: &s.neighbours, versions: &s.versions, journal: &s.journal,

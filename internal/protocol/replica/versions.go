@@ -30,11 +30,12 @@ func (s *versions) showVersion(req *wire.Request, hash uint64, key []byte, k *re
 	if req.Read.Versions {
 		value.Version = s.versionAgainst(req.Read.Against, hash, key, record)
 		s.showRetained(req, hash, key, record, value)
+		value.Date = mvcc.DateOf(record)
 		reply.Safe = max(reply.Safe, s.madeBy(value.Version, record, k.Entry, req.Read.ExactAfter))
 	}
 	if req.Verb == wire.Peek {
-		highest, madeBy, deleted := s.highestVersion(hash, key, req.Read.ExactAfter)
-		value.Deleted = deleted
+		highest, madeBy, top := s.highestVersion(hash, key, req.Read.ExactAfter)
+		value.Deleted, value.Date = highest == top.Version && top.Flags == mvcc.Dead, mvcc.DateOf(&top)
 		value.Bytes, value.Packed, value.Version, reply.Safe = nil, false, highest, max(reply.Safe, madeBy)
 	}
 	value.Retimed, reply.Ceiling = mvcc.RetimedBy(record), s.versionCeiling(req.Read.Arrived)
@@ -43,9 +44,12 @@ func (s *versions) showVersion(req *wire.Request, hash uint64, key []byte, k *re
 // madeBy returns when the write of a version had been made, given a record that was
 // found for its key. A version may lead the clock, as its ID does. Up to exactAfter, it may be a mere bound.
 func (s *versions) madeBy(version stamp.Version, found *mvcc.Record, e *mvcc.Entry, exactAfter stamp.Time) stamp.Time {
+	date := mvcc.DateOf(found).Time
 	switch {
 	case version != found.Version:
-		return version.Time
+		return max(version.Time, date)
+	case date != 0:
+		return date // no result is stamped before its date
 	case e == nil && version.Time > exactAfter:
 		return min(version.Time, s.store.Horizon.Max(), mvcc.StampOf(found))
 	case e == nil:

@@ -25,7 +25,13 @@ type Decision struct {
 	Until stamp.Time
 	// MarksResolved says that the key has been given the values of all atomic writes in the call's past.
 	MarksResolved bool
-	Watch         *Watch
+	// Fresh says that its past covers the writes of its key which the home had acknowledged when it began.
+	Fresh bool
+	// Held, which is not sent, says that its gateway has been asked for more time.
+	Held bool
+	// Date is when it counts as made. If that is zero, it counts as made when it runs.
+	Date  stamp.Version
+	Watch *Watch
 }
 
 // What it reads is the caller's to keep.
@@ -33,7 +39,8 @@ func (m *Decision) walk(c *codec) {
 	watches := m.Watch != nil
 	c.time(&m.Reflects)
 	c.time(&m.Until)
-	if c.flags(&m.MarksResolved, &watches); !watches {
+	c.version(&m.Date)
+	if c.flags(&m.MarksResolved, &m.Fresh, &watches); !watches {
 		m.Watch = nil
 		return
 	}

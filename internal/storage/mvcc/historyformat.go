@@ -64,9 +64,11 @@ const (
 	// Each of these two is the stamp of an aim, and its target follows.
 	itemAimAtFill    = itemReplaced + 1
 	itemAimAtAbsence = itemAimAtFill + 1
+	// itemDates is followed by a result's Dates. Its number is zero.
+	itemDates = itemAimAtAbsence + 1
 
 	labelBits = 7
-	_         = uint(1<<labelBits - 1 - itemAimAtAbsence)
+	_         = uint(1<<labelBits - 1 - itemDates)
 	// maxTime keeps an item within a varint.
 	maxTime = 1<<56 - 1
 )
@@ -114,6 +116,8 @@ func (h *history) read(r *Record) {
 			data = h.touch.read(last, data)
 		case label == itemAimAtFill || label == itemAimAtAbsence:
 			data = h.aims.read(label, last, data)
+		case label == itemDates:
+			data = h.dates.read(data)
 		case label == itemEvicted:
 			h.evicted = last
 		case label == itemUnrevised:
@@ -217,6 +221,7 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	}
 	w.aims(&h.aims)
 	w.touch(h.touch)
+	w.data = h.dates.appendTo(w.data)
 	if h.evicted != 0 {
 		w.time(itemEvicted, h.evicted)
 	}

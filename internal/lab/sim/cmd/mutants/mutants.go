@@ -5,6 +5,8 @@ const (
 	batch    = "protocol/decider/batch.go"
 	cell     = "protocol/decider/cell.go"
 	decider  = "protocol/decider/decider.go"
+	place    = "protocol/decider/place.go"
+	inOrder  = "protocol/replica/inorder.go"
 	homes    = "protocol/decider/homes.go"
 	turn     = "protocol/decider/turn.go"
 	replica  = "protocol/replica/decisions.go"
@@ -42,10 +44,14 @@ var mutants = []mutant{
 	{"pastGoesBack", turn, "!d.Replica.Reflects(&past) ||", ""},
 	{"noClockWait", batch, "; ahead > 0 {", "; false {"},
 
-	{"freshVersion", cell, "lift := b.Since - d.Env.Tuning.Grace/2", "lift := b.Time"},
+	{"freshVersion", place, "lift := b.Since - grace + 1", "lift := b.Time"},
+	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},
+	{"noDates", place, "if last.Less(date) {", "if false {"},
+	{"noReport", inOrder, "case !unsure || !s.current:", "case true || unsure:"},
+	{"takeOutdated", inOrder, "if backdated && s.current {", "if false {"},
 	{"noJump", decided, "v := base.Version.Plus(firstDecidedStep)", "v := base.Version.Plus(1)"},
-	{"noLift", cell, "lift := b.Since - d.Env.Tuning.Grace/2", "lift := stamp.Time(0)"},
-	{"liftOverMarks", cell, "if c.marked {", "if false {"},
+	{"noLift", place, "lift := b.Since - grace + 1", "lift := stamp.Time(0)"},
+	{"liftOverMarks", place, "if len(marks) > 0 {", "if false {"},
 
 	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String &&", "case found.Type == table.Types &&"},
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},

@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Stories of a result's place among the other writes of its key.
+
+// blindWrites has each way to replace the seat without its home.
+var blindWrites = map[string]gateway.Op{
+	"a set":           {Kind: gateway.Set, Keys: [][]byte{seat}, Value: []byte("blind")},
+	"a delete":        {Kind: gateway.Del, Keys: [][]byte{seat}},
+	"an atomic write": {Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Value: []byte("blind")}, {Key: []byte("other"), Delete: true}}},
+}
+
+func forBlindWrites(t *testing.T, nodes []int, adjust func(*plan), story func(w *world, write gateway.Op)) {
+	t.Parallel()
+	for name, write := range blindWrites {
+		t.Run(name, func(t *testing.T) { direct(t, Chaos, nodes, adjust, func(w *world) { story(w, write) }) })
+	}
+}
+
+func (w *world) stampAt(m *machine) (sent *gateway.Op) {
+	op := gateway.Op{Kind: gateway.Stamp, Done: func(op *gateway.Op) { sent = op }}
+	m.submit(&op)
+	w.stepUntil("a stamp", func() bool { return sent != nil })
+	w.highest = max(w.highest, sent.Stamp.Time)
+	return sent
+}
+
+// asStep makes op a step of a message.
+func asStep(op gateway.Op, message *gateway.Op, step int) gateway.Op {
+	op.Token = message.Token
+	op.SetStep(message.Stamp, step)
+	return op
+}
+
+// sentAfter makes op the next call of a session.
+func sentAfter(op gateway.Op, last *gateway.Op) gateway.Op {
+	op.Token = last.Token
+	return op
+}
+
+func plainly(op gateway.Op) gateway.Op {
+	op.Plain, op.ID = true, stamp.Version{}
+	return op
+}
+
+// begin sends one copy of a call, and returns what waits for its answer.
+func (w *world) begin(m *machine, op gateway.Op) (await func() *gateway.Op) {
+	var answer *gateway.Op
+	w.sendErrand(&errand{what: "call", op: op, judge: func(*gateway.Op) {}}, m, 0, func(op *gateway.Op) { answer = op })
+	return func() *gateway.Op {
+		w.stepUntil("an answer", func() bool { return answer != nil })
+		return answer
+	}
+}
+
+func (w *world) expectError(answer *gateway.Op, want error) {
+	if !errors.Is(answer.Err, want) {
+		w.failf("wrong answer: got %v, and not %v", answer.Err, want)
+	}
+}
+
+func TestDecisionsOutlastAMessageThatWasSentBefore(t *testing.T) {
+	forBlindWrites(t, []int{3}, asItIs, func(w *world, write gateway.Op) {
+		m := w.machines[0]
+		message := w.stampAt(m)
+		w.expectReply(m, sentAfter(w.seatDecision("SET", "held", "NX"), message), "OK")
+		w.expectError(w.attempt(w.machines[1], asStep(write, message, 0)), gateway.ErrStale)
+		w.expectSeat("held")
+	})
+}
+
+func TestDecisionsLoseToAMessageThatIsSentAfterwards(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		stamping := gateway.Op{Kind: gateway.Stamp, Done: func(*gateway.Op) {}}
+		stamping.Token = w.insist(m, w.seatDecision("INCR")).Token
+		m.submit(&stamping)
+		w.expectReply(m, w.seatDecision("SET", "fails", "NX"), "")
+		w.insist(m, asStep(blindWrites["a set"], &stamping, 0))
+		w.expectSeat("blind")
+	})
+}
+
+func TestDecisionsKeepTheirPlaceAmongAMessagesSteps(t *testing.T) {
+	direct(t, Chaos, []int{3}, graceOf(2*second), func(w *world) {
+		m := w.machines[0]
+		w.runFor(2 * second)
+		message := w.stampAt(m)
+		w.runFor(1500 * ms)
+		for range 2 { // deliveries
+			w.expectReply(m, asStep(w.seatDecision("SET", "running", "NX"), message, 0), "OK")
+			w.insist(m, asStep(w.seatOp(gateway.Set, []byte("100")), message, 1))
+			w.expectReply(m, asStep(w.seatDecision("DECR"), message, 2), "99")
+		}
+		w.expectSeat("99")
+	})
+}
+
+func TestDecisionsOutlastAWriteWhoseClientHadGivenUp(t *testing.T) {
+	forBlindWrites(t, []int{3}, asItIs, func(w *world, write gateway.Op) {
+		order := w.deciders()
+		write.ID = w.seatOp(gateway.Set, nil).ID
+		w.pauseFor(order[2], 200*ms)
+		await := w.begin(order[2], write)
+		w.runFor(120 * ms)
+		w.expectReply(order[0], w.seatDecision("SET", "held", "NX"), "OK")
+		if await().Err == nil {
+			w.failf("an old write was acknowledged")
+		}
+		w.expectError(w.attempt(order[1], write), gateway.ErrBadID)
+		w.expectSeat("held")
+	})
+}
+
+func TestDecisionsOutlastAPlainWriteThatWaited(t *testing.T) {
+	writes := map[string]gateway.Op{"a decision": {Kind: gateway.Decide, Keys: [][]byte{seat}, Value: keycmd.Command("GETSET", "old")}}
+	maps.Copy(writes, blindWrites)
+	for name, write := range writes {
+		t.Run(name+" in a stall", func(t *testing.T) {
+			direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+				write := plainly(write)
+				await := w.stallWith(w.outsider(), write)
+				w.expectReply(w.deciders()[0], w.seatDecision("SET", "held", "NX"), "OK")
+				w.expectError(await(), gateway.ErrTryAgain)
+				w.expectSeat("held")
+			})
+		})
+		t.Run(name+" behind reads", func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				write := plainly(write)
+				w.expectReply(w.machines[0], w.seatDecision("SET", "held", "NX"), "OK")
+				write.Queued = 150 * ms
+				w.expectError(w.attempt(w.machines[1], write), gateway.ErrTryAgain)
+				w.expectSeat("held")
+			})
+		})
+	}
+}
+
+// stallWith has a write wait at a node that stands still for 60 ms, and returns halfway through.
+func (w *world) stallWith(m *machine, write gateway.Op) (await func() *gateway.Op) {
+	w.pauseFor(m, 60*ms)
+	w.runFor(ms)
+	write.ArrivedBy = m.mono()
+	await = w.begin(m, write)
+	w.runFor(30 * ms)
+	return await
+}
+
+func TestDecisionsThatOnlyAddAreMadeAfterAStall(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		await := w.stallWith(w.outsider(), plainly(w.seatDecision("INCR")))
+		w.expectReply(w.deciders()[0], w.seatDecision("INCR"), "1")
+		w.expectError(await(), nil)
+		w.expectSeat("2")
+	})
+}
+
+func TestDecisionsSeeWhatTheirHomeHasAcknowledged(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		order := w.deciders()
+		w.expectReply(order[0], w.seatDecision("GET"), "")
+		w.part(order[:1], order[1:2], second)
+		for i := range 40 {
+			w.insist(order[1], w.seatOp(gateway.Set, fmt.Append(nil, i)))
+			w.expectReply(order[0], w.seatDecision("GET"), fmt.Sprint(i))
+		}
+	})
+}
+
+func TestDecisionsSeeThePlainWriteAheadOfThem(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		far := w.regions[1][0]
+		set := w.insist(far, plainly(w.seatOp(gateway.Set, []byte("10"))))
+		w.part(w.regions[0], w.regions[1], 1) // which loses what is on its way
+		op := w.seatDecision("INCR")
+		op.Follows = set.Version().Time
+		w.expectReply(far, op, "11")
+		w.expectSeat("11")
+	})
+}
+
+func TestDecisionsThatChangeNothingBeatNoWrite(t *testing.T) {
+	direct(t, Chaos, []int{3}, graceOf(2*second), func(w *world) {
+		m := w.machines[0]
+		w.insist(m, w.seatOp(gateway.Del, nil))
+		w.runFor(10 * ms)
+		write := w.seatOp(gateway.Set, []byte("late"))
+		w.runFor(1800 * ms)
+		w.expectReply(m, w.seatDecision("GET"), "")
+		w.insist(m, write)
+		w.expectSeat("late")
+	})
+}
+
+func TestDecisionsLoseToAWriteThatTheyMissedHoweverOldItsID(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, graceOf(2*second), func(w *world) {
+		home, far := w.regions[0][0], w.regions[1][0]
+		w.insist(home, w.seatOp(gateway.Set, []byte("5")))
+		w.runFor(10 * ms)
+		del := w.seatOp(gateway.Del, nil)
+		w.runFor(1900 * ms)
+		w.part(w.regions[0], w.regions[1], 300*ms)
+		w.insist(far, del)
+		w.expectReply(home, w.seatDecision("INCR"), "6")
+		w.expectSeat("")
+	})
+}
+
+func TestDecisionsThatTimedOutInACutUndoNoLaterWrite(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		far := w.regions[1][0]
+		w.expectReply(far, w.seatDecision("GET"), "")
+		w.part(w.regions[0], w.regions[1], 400*ms)
+		other := plainly(w.seatOp(gateway.Set, nil))
+		other.Keys = [][]byte{[]byte("other")}
+		timedOut := w.attempt(far, sentAfter(plainly(w.seatDecision("GETSET", "earlier")), w.insist(far, other)))
+		w.expectError(timedOut, gateway.ErrTryAgain)
+		w.insist(far, plainly(w.seatOp(gateway.Set, []byte("later"))))
+		w.expectSeat("later")
+	})
+}

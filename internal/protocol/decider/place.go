@@ -1,0 +1,59 @@
+package decider
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A result has two places among its key's writes. Its version lies above all that it has read, and below
+// every write that it has missed, so no such write is lost. Its date is when it counts as made, and
+// a write from before that is refused; see mvcc.Dates.
+
+// lift returns the least time for the version of a result. That lies above the tombstones that any replica
+// has purged, and the fills from their purge lines. It lies below every write that can still arrive.
+func (d *Decider) lift(base *mvcc.Record, marks []wire.KeyMark, b *batch) stamp.Time {
+	grace := d.Env.Tuning.Grace
+	lift := b.Since - grace + 1
+	if !mvcc.Decided(base) && base.Version.Time < lift+min(nodeview.MaxLead, grace/2) {
+		lift = max(lift, base.Version.Time+1) // its dots may be forgotten, and then fills climb from it without limit
+	}
+	if len(marks) > 0 {
+		lift = min(lift, marks[0].Version.Time-1)
+	}
+	return lift
+}
+
+// aboveToken is how far a date lies above its token's time, as a set's version does.
+const aboveToken = 2
+
+// date returns when a call counts as made. That is at most aboveToken after its batch's time,
+// and so the stamps of its result put every reader's later writes above it.
+func (c *call) date(b *batch) stamp.Version {
+	if c.Date != (stamp.Version{}) {
+		return c.Date
+	}
+	return stamp.Version{Time: max(b.Time, c.now+aboveToken), Rand: c.name.Rand}
+}
+
+// redate notes when the cell changes to a state. A change of only the TTL hands back the very same value.
+func (c *cell) redate(next *keycmd.State, date stamp.Version) {
+	old, last := c.state.Value, &c.dates.Made
+	if c.state.Found && next.Found && len(next.Value) == len(old) && (len(old) == 0 || &next.Value[0] == &old[0]) {
+		last = &c.dates.Retimed
+	}
+	if last.Less(date) {
+		*last = date
+	}
+}
+
+// datedResult returns the cell's result with its dates.
+func (c *cell) datedResult() wire.KeyRecord {
+	result := c.result()
+	if mvcc.Decided(&result.Record) {
+		mvcc.SetDates(&result.Record, c.dates)
+	}
+	return result
+}

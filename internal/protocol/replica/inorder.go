@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Versions do not put decisions and blind writes in order, since a result's lies below every write that
+// it has missed. So a decision first learns of the writes that the group has acknowledged. And a write
+// that counts as made earlier, being a message's or having an old ID, is refused if it would erase a later result.
+
+// givenUpAfter is the least time after which a write's client may have given up, and gone on to a decision.
+// A younger write counts as made when it is logged, or no busy counter could be deleted.
+const givenUpAfter = nodeview.ReadWait
+
+// writeInOrder lets a write go on, once the replica knows what must come before it.
+func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
+	_, backdated := s.backdated(from, req)
+	unsure := req.Write.Step == wire.DecideStep && !req.Write.Decision.Fresh || backdated && s.mayLackResults()
+	switch {
+	case !unsure || !s.current:
+		s.writeUnlessOutdated(from, req, backdated)
+	case len(s.unreported) >= maxWaiters:
+		s.refuse(from, req.ID, wire.Behind)
+	default:
+		w := s.copyWrite(from, req)
+		w.fresh, s.unreported = s.group.askFresh(), append(s.unreported, w)
+	}
+}
+
+// mayLackResults reports whether the group is known to decide, or the replica would not have heard of that.
+// Other shards are spared the wait, which in an overload would fall on every write.
+func (s *writes) mayLackResults() bool {
+	return s.watermark[s.home] < s.env.Now-2*nodeview.IdleBeat || s.decisions.Highest(decider.ProposalKeys[s.home]).Version.Time != 0
+}
+
+// backdated returns the version of a set, a delete or a mark, if it counts as made before it came.
+func (s *writes) backdated(from topology.NodeID, req *wire.Request) (version stamp.Version, backdated bool) {
+	switch record := &req.Write.Record; {
+	case req.Write.Step.Marks():
+		mark, _ := mvcc.FirstMark(record)
+		version = mark.Version
+	case req.Write.Step == wire.Single && record.Flags&mvcc.Filled == 0:
+		version = record.Version
+	default:
+		return version, false
+	}
+	age := s.env.Now - version.Time
+	if from.Region() != s.home {
+		age -= maxTrip
+	}
+	return version, req.Write.OfMessage || age > givenUpAfter
+}
+
+func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, backdated bool) {
+	if backdated && s.current {
+		version, _ := s.backdated(from, req)
+		key, hash := req.Keys[0], keyspace.Hash(req.Keys[0])
+		top, _ := s.store.Find(hash, key, &mvcc.Everything)
+		if mvcc.Outdates(&top, version) && !s.store.Awaits(hash, key, version) { // another copy of a mark may have come in time
+			s.refuse(from, req.ID, wire.Outdated)
+			return
+		}
+	}
+	s.writeOrHold(from, req)
+}
+
+// releaseReported lets go of the writes that a peer has since reported for, or that have waited too long.
+func (s *writes) releaseReported() {
+	n := 0
+	for ; n < len(s.unreported); n++ {
+		if w := s.unreported[n]; w.fresh <= s.group.echoed {
+			s.writeUnlessOutdated(w.node, &w.req, w.req.Write.Step != wire.DecideStep)
+		} else if s.env.Mono-w.since >= nodeview.MaxHold {
+			s.refuse(w.node, w.req.ID, wire.Elsewhere)
+		} else {
+			break
+		}
+	}
+	if n > 0 {
+		s.unreported = slices.Delete(s.unreported, 0, n)
+	}
+}
