@@ -17,6 +17,8 @@ type upgrade struct {
 	over bool
 	// heardFrom has a bit for each region that the journal has a watermark of.
 	heardFrom uint8
+	// keptMixed is set by the first wire.Mixed. Releases that mark hints write one ahead of a checkpoint's values.
+	keptMixed bool
 }
 
 func (n *Node) upgradeJournalled(m wire.Message) {
@@ -45,5 +47,26 @@ func (n *Node) dropUnknownRegions(entries []*mvcc.Entry) {
 		for _, e := range entries {
 			e.Deps[r] = 0
 		}
+	}
+}
+
+// markReleasedHints finds the hints of releases that did not mark them. A release that
+// has taken any of those for a value has mixed every prefix.
+func (n *Node) markReleasedHints(m wire.Message) {
+	if n.upgrade.keptMixed && !n.env.Mixed.HasEvery() {
+		return
+	}
+	var entries []*mvcc.Entry
+	switch m := m.(type) {
+	case *wire.Logged:
+		entries = m.Run.Entries
+	case *wire.State:
+		entries = m.Entries
+		for i := range m.Records {
+			mvcc.MarkReleasedHint(&m.Records[i].Record, !n.upgrade.keptMixed)
+		}
+	}
+	for _, e := range entries {
+		mvcc.MarkReleasedHint(&e.Record, false)
 	}
 }

@@ -40,21 +40,50 @@ func TestOnlyItsOwnRevisionMakesAHintOfAWrite(t *testing.T) {
 				s.joiner.forgotten = 2 * longAgo
 			}
 			shown, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
-			if arrived && (string(shown.Value) != "480" || IsHint(&shown) != (revision != 0)) {
+			if MarkReleasedHint(&shown, false); arrived && (string(shown.Value) != "480" || IsHint(&shown) != (revision != 0)) {
 				t.Fatalf("in story %d, a write of revision %d has become %+v", seed, revision, shown)
 			}
 		}
 	}
 }
 
-func TestAWriteThatAnEarlierReleaseJournalledIsAValue(t *testing.T) {
-	s := New(slab.NewOnHeap())
-	s.Horizon = Everything.At
-	s.Add(stamped(0, longAgo, Record{Version: stamp.Version{Time: longAgo}, Value: []byte("480"), History: []byte{itemRevision, 8}}))
-	for range 2 {
-		if shown, _ := s.Find(keyspace.Hash(fare), fare, &Everything); string(shown.Value) != "480" || IsHint(&shown) {
-			t.Errorf("the write has become %+v", shown)
+// Release 6069996 stored each of these as it is here, in its journal or merged in a checkpoint.
+func TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint(t *testing.T) {
+	write := func(at stamp.Time, flags, revision uint8) *Entry {
+		r := Record{Version: stamp.Version{Time: longAgo + at}, Flags: flags, Value: []byte("480")}
+		if revision != 0 {
+			r.History = []byte{itemRevision, revision}
+		}
+		return stamped(0, longAgo+at, r)
+	}
+	lostFill := stamped(1, longAgo+5, NewFill(Miss{Version: stamp.Version{Time: 2}}, longAgo, []byte("455"), 0, 0))
+	for name, c := range map[string]struct {
+		entries []*Entry
+		// hint is the verdict on the last release's checkpoint, and proved that on any other.
+		hint, proved bool
+	}{
+		"alone":                {[]*Entry{write(1, 0, 8)}, true, true},
+		"late":                 {[]*Entry{write(1, Dead, 9), write(2, 0, 8)}, true, true},
+		"after a set":          {[]*Entry{write(1, 0, 0), write(2, 0, 8)}, true, true},
+		"beside a load":        {[]*Entry{write(1, 0, 8), lostFill}, true, false},
+		"a set":                {[]*Entry{write(1, 0, 0)}, false, false},
+		"a set after a SetRow": {[]*Entry{write(1, 0, 8), write(2, 0, 0)}, false, false},
+	} {
+		s := New(slab.NewOnHeap())
+		s.Horizon = Everything.At
+		for _, e := range c.entries {
+			journalled := e.Record
+			if MarkReleasedHint(&journalled, false); IsHint(&journalled) != (e.Flags == 0 && len(e.History) > 0) {
+				t.Errorf("%s: the entry %+v has become %+v", name, e.Record, journalled)
+			}
+			s.Add(e)
 		}
 		s.Settle(math.MaxInt)
+		for surely, want := range map[bool]bool{true: c.hint, false: c.proved} {
+			shown, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
+			if MarkReleasedHint(&shown, surely); string(shown.Value) != "480" || IsHint(&shown) != want {
+				t.Errorf("%s, surely of that release: %v; the record has become %+v", name, surely, shown)
+			}
+		}
 	}
 }
