@@ -15,6 +15,6 @@
 
 The second needs a mark in the record that says it has been judged, which is a new stored format. Importing by sets was not tried: a set beats the writes that an import must lose to.
 
-**Open.** The manual's sizing gives the difference.
+**Fix.** A backup now [says which values were set](kinds-in-a-backup.md), and those come back as plain writes. The 50,000 keys then took 91 B each, against 84 B where they came from, since a dot lies further from its version. Loaded rows take what they took before. A file of an earlier release has no kinds, and still needs the extra room.
 
-**Test.** `test/known/scripts/restore_needs_more_memory.py`, expected to fail.
+**Test.** `TestARestoredValueLosesToAnyWriteAndKeepsNothingOfItsFill`.

@@ -13,7 +13,7 @@ Clients write to the old cache and then to Waypoint. With a counter at 41, one `
 | Refuse decisions on missing keys during an import | Clients write to both caches before the import begins. |
 | **Compare after the copy** | Chosen. |
 
-After each batch, the import reads its keys back, and compares the decided ones with the source's, up to 20 times. Under `WATCH`, it replaces one whose entries the source all has, since that loses nothing. It fails for the others, unless `--overwrite` says that the source is right. The comparison also finds an increment or an `HDEL` that raced the copy. It costs one more read of each batch, and of each decided key at the source. That was not timed.
+After each batch, the import reads its keys back, and compares the decided ones with the source's, up to 20 times. Under `WATCH`, it replaces one whose entries the source all has, since that loses nothing. It fails for the others, unless `--overwrite` says that the source is right. The comparison also finds an increment or an `HDEL` that raced the copy. It costs one more read of each batch, and of each decided key at the source. That was not timed. [A later design](a-migration-proves-its-result.md) compares every key.
 
 ## What no design avoids
 

@@ -45,7 +45,7 @@ func (c *fillCmd) Validate() error {
 
 func (c *fillCmd) Run(ctx context.Context) error {
 	if len(c.Query) == 0 {
-		return c.loadRows(ctx, jsonrows.Read(os.Stdin), c.TTL, `pipe in the keys and let this command run the query, as in "waypoint fill -- QUERY"`)
+		return c.loadRows(ctx, jsonrows.Read(os.Stdin), c.TTL, (*transfer.Loader).Import, `pipe in the keys and let this command run the query, as in "waypoint fill -- QUERY"`)
 	}
 	return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error {
 		loader.TTL = c.TTL

@@ -3,8 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"iter"
 	"os"
+	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -19,8 +25,8 @@ type importCmd struct {
 func (*importCmd) Help() string {
 	return `Each key keeps its deadline, and no value is replaced. A file's rows are taken only for keys that have never been written, ` +
 		`so restore into a new cluster. One that has forgotten any key refuses the file, unless you give --overwrite. ` +
-		`--from works in any cluster, while clients write to the old cache and then to this one. It fails if a counter or collection ` +
-		`that they changed here differs from the old cache's. With --overwrite it replaces those, and nothing else.`
+		`--from works in any cluster, while clients write to the old cache and then to this one. It then compares the two, and fails ` +
+		`with the keys that differ. With --overwrite it gives those the old cache's values, and changes nothing else.`
 }
 
 func (c *importCmd) Validate() error {
@@ -37,9 +43,7 @@ func (c *importCmd) Validate() error {
 
 func (c *importCmd) Run(ctx context.Context) error {
 	if c.From != "" {
-		return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error {
-			return loader.Migrate(ctx, c.source(), c.Overwrite)
-		})
+		return c.load(ctx, func(loader *transfer.Loader, _ transfer.Region) error { return c.migrate(ctx, loader) })
 	}
 	input := os.Stdin
 	if c.File != "" {
@@ -50,5 +54,47 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
-	return c.loadRows(ctx, jsonrows.ReadExport(input), 0, "import into a new cluster")
+	restore := func(loader *transfer.Loader, ctx context.Context, rows iter.Seq2[transfer.Row, error]) error {
+		return loader.Restore(ctx, rows, printDiffering)
+	}
+	return c.loadRows(ctx, jsonrows.ReadExport(input), 0, restore, "import into a new cluster")
+}
+
+func printDiffering(key string) { fmt.Fprintf(os.Stderr, "differs: %q\n", key) }
+
+func (c *importCmd) migrate(ctx context.Context, loader *transfer.Loader) error {
+	before, err := c.mapInForce(ctx)
+	if err != nil {
+		return err
+	}
+	err = loader.Migrate(ctx, transfer.Migration{
+		Source: c.source(), Cluster: before, Overwrite: c.Overwrite, Name: printDiffering,
+		Reach: func(r stamp.Region) (transfer.Region, error) {
+			opts, _, _, err := c.clientOptions(ctx, before.Regions[r].Name)
+			if err != nil {
+				err = fmt.Errorf("keys are copied in their home: %w", err)
+			}
+			return opts, err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	after, err := c.mapInForce(ctx)
+	if err == nil && !slices.Equal(transfer.Homes(before), transfer.Homes(after)) {
+		return errors.New("some keys' home moved while they were copied; run this again")
+	}
+	return err
+}
+
+func (c *importCmd) mapInForce(ctx context.Context) (*topology.Map, error) {
+	_, m, r, err := c.clientOptions(ctx, c.Region)
+	if err != nil {
+		return nil, err
+	}
+	asker, err := survey.WithKeys(c.Keys)
+	if err != nil {
+		return nil, err
+	}
+	return asker.MapInForce(ctx, m, r)
 }

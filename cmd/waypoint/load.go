@@ -13,7 +13,7 @@ import (
 // loadFlags are those that fill and import share.
 type loadFlags struct {
 	clusterFlags
-	Region    string `help:"The region to write in (default: that of --addr, or else the first). The others get every row too."`
+	Region    string `help:"The region to write in (default: that of --addr, or else the first). The others get every row too. With --from, each key is written in its home."`
 	Overwrite bool   `help:"Make an ordinary write of every row. That replaces newer values, and brings back deleted keys."`
 }
 
@@ -34,8 +34,11 @@ func (f *loadFlags) load(ctx context.Context, run func(*transfer.Loader, transfe
 	return err
 }
 
+// rowLoader is Import or Restore.
+type rowLoader func(*transfer.Loader, context.Context, iter.Seq2[transfer.Row, error]) error
+
 // loadRows loads rows that were read before the command began. The advice is for a cluster that cannot take them.
-func (f *loadFlags) loadRows(ctx context.Context, rows iter.Seq2[transfer.Row, error], ttl time.Duration, advice string) error {
+func (f *loadFlags) loadRows(ctx context.Context, rows iter.Seq2[transfer.Row, error], ttl time.Duration, load rowLoader, advice string) error {
 	err := f.load(ctx, func(loader *transfer.Loader, opts transfer.Region) error {
 		if loader.TTL = ttl; f.Overwrite {
 			return loader.Overwrite(ctx, rows)
@@ -45,7 +48,7 @@ func (f *loadFlags) loadRows(ctx context.Context, rows iter.Seq2[transfer.Row, e
 		}
 		stop := transfer.RetainDeletes(ctx, opts)
 		defer stop()
-		return loader.Import(ctx, rows)
+		return load(loader, ctx, rows)
 	})
 	if errors.Is(err, transfer.ErrForgotten) {
 		return fmt.Errorf("%w; %s, or write every row with --overwrite", err, advice)

@@ -81,7 +81,8 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 	}
 	began := time.Now()
 	out, err := waypoint(t, "import", "--dir", first.Dir(), "--from", url)
-	if err == nil || !strings.Contains(out, "5008 cached, 1 skipped") || !strings.Contains(out, `1 keys were left out, such as "basket"`) {
+	if err == nil || !strings.Contains(out, "5008 cached, 1 skipped") || !strings.Contains(out, `1 keys were left out, such as "basket"`) ||
+		!strings.Contains(out, `2 keys differ from the source's, such as "changed"`) {
 		t.Fatalf("error %v:\n%s", err, out)
 	}
 	// Valkey gives a TTL, which counts from before it was asked for.

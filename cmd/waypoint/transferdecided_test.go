@@ -43,7 +43,7 @@ func TestMigrationAndBackupKeepDecidedValues(t *testing.T) {
 	c = resptest.Dial(t, second.Node("us-east-1").Addr)
 	c.Do("DEL", "tags")
 	c.Do("HSET", "cart", "seat", "1F")
-	wantOutput(t, "skipped", "import", "--dir", second.Dir(), file)
+	wantFailure(t, `1 rows may be lost, such as "cart"`, "import", "--dir", second.Dir(), file)
 	for command, want := range map[string]string{"EXISTS tags": ":0", "HGETALL cart": "*[$seat $1F]", "GET hold": "$ann", "LLEN legs": ":3"} {
 		c.Expect(command, want)
 	}

@@ -39,15 +39,13 @@ func (c *plainSession) wpSession(args [][]byte) error {
 // the deadlines, as PEXPIRETIME gives them, and then all the values.
 func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], false) }
 
-// wpExport is wpDump with a third list between those two. It has 1 for each value that is
-// a hint, and that read-through calls must not trust once it has been imported. For a decided
-// value it has the type, and the value is in its stored form.
+// wpExport is wpDump with a third list between those two, which has each key's kind. A decided value is in its stored form.
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
 
-func (c *plainSession) dump(keys [][]byte, withHints bool) error {
+func (c *plainSession) dump(keys [][]byte, withKinds bool) error {
 	r := plain(gateway.Get, keys...)
-	r.ReadsThrough, r.OwnReplica = withHints, c.ownReplicas
-	if r.form.style = asGet; withHints {
+	r.ReadsThrough, r.OwnReplica = withKinds, c.ownReplicas
+	if r.form.style = asGet; withKinds {
 		r.form.style = asStored
 	}
 	err := checkKeys(keys)
@@ -59,23 +57,31 @@ func (c *plainSession) dump(keys [][]byte, withHints bool) error {
 	}
 	return c.replyWithValues(r, func(dst []byte, results []gateway.Result) []byte {
 		lists := 2
-		if withHints {
+		if withKinds {
 			lists++
 		}
 		dst = resp.AppendArray(dst, lists*len(results))
 		for i := range results {
 			dst = resp.AppendInt(dst, c.lapse(&results[i], stamp.Millisecond, false))
 		}
-		for i := 0; withHints && i < len(results); i++ {
-			switch r := &results[i]; {
-			case r.Found && r.Type != table.String:
-				dst = resp.AppendBulk(dst, stateOf(r).Type.String())
-			case r.Found && r.Hint():
-				dst = resp.AppendInt(dst, 1)
-			default:
-				dst = resp.AppendInt(dst, 0)
-			}
+		for i := 0; withKinds && i < len(results); i++ {
+			dst = appendKind(dst, &results[i])
 		}
 		return dst
 	})
+}
+
+// appendKind says what a key holds, so that an import can make the same. A hint that a decision has made is a hint.
+func appendKind(dst []byte, r *gateway.Result) []byte {
+	switch decided := r.Type != table.String; {
+	case r.Found && r.Hint():
+		return resp.AppendInt(dst, 1)
+	case r.Found && decided:
+		return resp.AppendBulk(dst, stateOf(r).Type.String())
+	case r.Found && r.Written:
+		return resp.AppendBulk(dst, "written")
+	case decided:
+		return resp.AppendBulk(dst, "ended")
+	}
+	return resp.AppendInt(dst, 0)
 }

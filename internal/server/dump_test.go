@@ -12,7 +12,7 @@ import (
 func TestADisputedValueIsExportedAndImportedAsSuch(t *testing.T) {
 	c := start(t).dial()
 	token := c.Do("WP.SET", "fare", "399", "new", "ID", "*").Text
-	c.Expect("WP.EXPORT fare absent", "*[:-1 :-2 :0 :0 $399 _]")
+	c.Expect("WP.EXPORT fare absent", "*[:-1 :-2 $written :0 $399 _]")
 	c.Do("WP.SET", "fare", "480", string(token), "REV", "1", "ID", "*")
 	c.Expect("WP.DUMP fare", "*[:-1 $480]")
 	c.Expect("WP.EXPORT fare", "*[:-1 :1 $480]")
@@ -48,5 +48,5 @@ func TestAConnectionListsAndDumpsInTheSessionThatItIsGiven(t *testing.T) {
 	c.Expect("WP.SESSION fare", "-BADTOKEN")
 	c.Expect("WP.SESSION new ALL", "-ERR")
 	c.Expect("KEYS *", "*[$fare]")
-	c.Expect("WP.EXPORT fare", "*[:-1 :0 $399]")
+	c.Expect("WP.EXPORT fare", "*[:-1 $written $399]")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -20,6 +21,7 @@ import (
 var (
 	errRevision     = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
 	errAbsent       = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no option but PX, with which the value may be a group's prefix")
+	errWritten      = errors.New("ERR WRITTEN takes the token new, and the ticket of a key that has never been written; see WP.LOAD's UNUSED")
 	errRetainOption = errors.New("ERR WP.RETAIN takes no option; in place of STANDBY, send WP.LOAD before you read each row")
 	errPrefix       = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
 )
@@ -90,7 +92,11 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 			return errAbsent
 		}
 	}
-	if r.Ticket.Hint = len(rest) > 0 && is(rest[0], "HINT"); r.Ticket.Hint {
+	if r.Ticket.Written = !absent && len(rest) > 0 && is(rest[0], "WRITTEN"); r.Ticket.Written {
+		if rest, takes = rest[1:], takesTTL; string(args[3]) != token.New || r.Ticket.Miss.Seen.Max() != 0 {
+			return errWritten
+		}
+	} else if r.Ticket.Hint = len(rest) > 0 && is(rest[0], "HINT"); r.Ticket.Hint {
 		rest = rest[1:]
 	}
 	if r.Ticket.Miss.OldRow = len(rest) > 0 && is(rest[0], "OLD"); r.Ticket.Miss.OldRow {
@@ -101,7 +107,7 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 		if err != nil {
 			return err
 		}
-		rest, takes = rest[2:], takesRevision
+		rest, takes = rest[2:], takes&^takesTTL
 	}
 	err = c.parseOptions(r, args[0], rest, takes)
 	if err != nil {

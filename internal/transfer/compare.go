@@ -1,99 +1,101 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
 
-// A SET gives both caches the same value whenever it comes, but an HSET or an INCR builds on what it finds.
-// One that comes ahead of the copy starts from nothing, and one that the copy overtakes is made twice. So a
-// migration compares each value that a decision has made with the source's; see journal/decisions-beside-a-migration.md.
+// What it means for the two caches to agree on a key, and which differences a migration may mend by itself.
 
-// comparePause lets a change that the source has reach this cluster too.
-const comparePause = 10 * time.Millisecond
+// deadlineSlack is how far two deadlines may differ. A client gives a TTL to one cache after the other.
+const deadlineSlack = 2 * time.Second
 
-// compareDecided notes those of some keys that never come to agree with the source.
-func (m *migration) compareDecided(ctx context.Context, r *region, keys []string) (err error) {
-	for range maxRereads {
-		if keys, err = m.compareOnce(ctx, r, keys); err != nil || len(keys) == 0 {
-			return err
-		}
-		if !ctxtime.Sleep(ctx, comparePause) {
-			return ctx.Err()
-		}
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.differing = append(m.differing, keys...)
-	return nil
+// pair is a key as each cache last showed it.
+type pair struct {
+	key string
+	// ours and theirs are nil for no value, except that ours may have Ended.
+	ours, theirs *Row
+	// copied says that this migration has just stored the key, and skipped that it was counted as skipped.
+	copied, skipped bool
+	// mended says that it has been stored again.
+	mended bool
 }
 
-// compareOnce returns the keys that differed, and mends those that it may.
-func (m *migration) compareOnce(ctx context.Context, r *region, keys []string) (differed []string, err error) {
-	err = r.dump(ctx, keys, func(rows []Row) error {
+// look reads both sides of some pairs. The source comes last, since clients change it first.
+func (m *migration) look(ctx context.Context, r *region, pairs []*pair) error {
+	keys, pairOf, asked := make([]string, len(pairs)), make(map[string]*pair, len(pairs)), map[*primary][]Row{}
+	for i, p := range pairs {
+		keys[i], pairOf[p.key], p.ours, p.theirs = p.key, p, nil, nil
+		if from := m.source.primaryOf(p.key); from != nil {
+			asked[from] = append(asked[from], Row{Key: p.key})
+		}
+	}
+	err := r.dump(ctx, keys, func(rows []Row) error {
 		for i := range rows {
-			differs, mended, err := m.compare(ctx, &rows[i])
-			if differs {
-				differed = append(differed, rows[i].Key)
-			}
-			if mended != nil {
-				err = m.mend(ctx, r, rows[i].Key)
-			}
-			if err != nil {
-				return err
-			}
+			pairOf[rows[i].Key].ours = &rows[i]
 		}
 		return nil
 	})
-	return differed, err
+	for from, keys := range asked {
+		if err != nil {
+			break
+		}
+		err = from.readAll(ctx, keys, func(rows []Row) error {
+			for i := range rows {
+				pairOf[rows[i].Key].theirs = &rows[i]
+			}
+			return nil
+		})
+	}
+	return err
 }
 
-// compare reports whether a row is decided, and the source has another. It returns the source's
-// too, if that may replace it: it has all that the row has, or the operator has said so.
-func (m *migration) compare(ctx context.Context, ours *Row) (differs bool, mended *Row, err error) {
-	if !ours.Decided {
-		return false, nil, nil
+func (row *Row) hasValue() bool { return row != nil && row.Kind != Ended }
+
+// agrees reports whether both have the same type, value and deadline. A value that is about to expire may have gone from one.
+func (p *pair) agrees(now time.Time) bool {
+	gone := func(row *Row) bool {
+		return !row.hasValue() || !row.Expires.IsZero() && row.Expires.Sub(now) < deadlineSlack
 	}
-	theirs, err := m.source.readCollection(ctx, ours.Key)
-	switch {
-	case theirs == nil || err != nil:
-		return false, nil, err
-	case ours.within(theirs) && theirs.within(ours) && (theirs.Expires.IsZero() || !ours.Expires.IsZero()):
-		return false, nil, nil
-	case ours.within(theirs) || m.overwrite:
-		return true, theirs, nil
+	if !p.ours.hasValue() || !p.theirs.hasValue() {
+		return gone(p.ours) && gone(p.theirs)
 	}
-	return true, nil, nil
+	return alike(p.ours, p.theirs)
+}
+
+func alike(a, b *Row) bool {
+	if !a.hasValue() || !b.hasValue() {
+		return a.hasValue() == b.hasValue()
+	}
+	return a.within(b) && b.within(a) && a.Expires.Sub(b.Expires).Abs() <= deadlineSlack
 }
 
 func (row *Row) within(whole *Row) bool {
 	return row.Type == whole.Type && keycmd.Within(row.Type, row.Value, whole.Value)
 }
 
-// mend compares a key again while it is watched, so that no change since then is replaced.
-func (m *migration) mend(ctx context.Context, r *region, key string) error {
-	_, err := m.putIfUnchanged(ctx, r, key, func(string) (mended *Row, err error) {
-		err = r.dump(ctx, []string{key}, func(rows []Row) (err error) {
-			if len(rows) > 0 {
-				_, mended, err = m.compare(ctx, &rows[0])
-			}
-			return err
-		})
-		return mended, err
-	})
-	return err
+// wasSetSince reports whether a client has given the key a whole new value since an earlier look.
+// Nothing that the migration did is left then, so a key that is set all the time need never stand still.
+func (p *pair) wasSetSince(before *pair) bool {
+	return p.ours != nil && p.ours.Kind == Written && (before.ours == nil || !bytes.Equal(p.ours.Value, before.ours.Value))
 }
 
-// differences is the error that ends a migration in which some keys did not agree, or nil.
-func (m *migration) differences() error {
-	if len(m.differing) == 0 {
-		return nil
+// mendable reports whether the source's state may replace ours. Without overwrite, that must lose nothing
+// that a client has written here. Nothing but the migration's own fill is ever deleted.
+func (p *pair) mendable(overwrite bool) bool {
+	switch ours, theirs := p.ours, p.theirs; {
+	case ours != nil && ours.Kind == Loaded && p.copied:
+		return true
+	case theirs == nil || overwrite:
+		return theirs != nil
+	case ours == nil || !ours.Kind.ofDecision():
+		return false
+	case ours.Kind == Ended: // as by RPUSH and LPOP
+		return theirs.Type != keycmd.String
+	default:
+		return ours.within(theirs) && (p.copied || !theirs.within(ours) || ours.Expires.IsZero())
 	}
-	return fmt.Errorf("%d keys differ from the source's, such as %.100q, because a command like INCR changed them here before or while they were copied; "+
-		"stop changing them, and run this again with --overwrite to take the source's values", len(m.differing), slices.Min(m.differing))
 }

@@ -49,14 +49,7 @@ func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
 	return err
 }
 
-// putUnlessWritten stores the row that find gives, unless the key has a value or is written meanwhile.
-func (l *Loader) putUnlessWritten(ctx context.Context, r *region, key string, find rowFinder) error {
-	done, err := l.putIfUnchanged(ctx, r, key, find, "NX")
-	l.count(done)
-	return err
-}
-
-// putIfUnchanged is that with any options of PUT. It leaves the counting to its caller.
+// putIfUnchanged stores the row that find gives, unless the key is written meanwhile. It leaves the counting to its caller.
 func (l *Loader) putIfUnchanged(ctx context.Context, r *region, key string, find rowFinder, options ...string) (Totals, error) {
 	for giveUp := time.Now().Add(patience); ; r.moveOn() {
 		done, err := l.tryToPut(ctx, r, key, find, options)

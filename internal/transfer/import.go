@@ -1,17 +1,15 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"sync"
 
-	"github.com/valkey-io/valkey-go"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // ErrForgotten refuses rows that were read before the transfer began.
@@ -21,42 +19,62 @@ var ErrForgotten = errors.New("the cluster no longer has a record of every key t
 // ErrForgotten if a shard cannot tell, so the caller should RetainDeletes meanwhile. Of the rows
 // for one key, that with the highest revision is kept, or else the first.
 func (l *Loader) Import(ctx context.Context, rows iter.Seq2[Row, error]) error {
-	err := l.spread(ctx, thatFit(rows), (&importer{Loader: l}).load)
-	if refusedWith(err, gateway.ErrForgotten) {
-		return ErrForgotten
+	return (&importer{Loader: l}).run(ctx, rows)
+}
+
+// Restore is Import for a backup. A command such as INCR that comes ahead of its key's row starts from
+// nothing, and the row is lost. So Restore fails if a decision has come first, and tells name of each such key.
+func (l *Loader) Restore(ctx context.Context, rows iter.Seq2[Row, error], name func(key string)) error {
+	m := &importer{Loader: l, name: name}
+	err := m.run(ctx, rows)
+	if len(m.overtaken) > 0 {
+		err = errors.Join(err, fmt.Errorf("%d rows may be lost, such as %.100q, because a command like INCR or SET NX reached their keys first; "+
+			"stop the clients, and import those rows with --overwrite", len(m.overtaken), slices.Min(m.overtaken)))
 	}
 	return err
 }
 
 type importer struct {
 	*Loader
-	// ended has the keys whose first rows had expired, and so were not sent.
-	ended sync.Map
+	// closed has the keys that take no later row, though the cluster could not tell: the first had expired, or was decided.
+	closed sync.Map
+	// name is nil unless the rows are a backup's. It and overtaken are guarded by the Loader's mu.
+	name      func(key string)
+	overtaken []string
+}
+
+func (m *importer) run(ctx context.Context, rows iter.Seq2[Row, error]) error {
+	err := m.spread(ctx, thatFit(rows), m.load)
+	if refusedWith(err, gateway.ErrForgotten) {
+		return ErrForgotten
+	}
+	return err
 }
 
 func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	var left Totals
-	var rows []*Row
+	var rows, doubtful []*Row
 	var generations []string
 	var commands [][]string
 	for i := range batch {
 		row := &batch[i]
-		if row.Decided {
-			if err := m.loadDecided(ctx, r, row); err != nil {
-				return err
-			}
-			continue
-		}
 		generation, err := m.generationOf(ctx, r, row.Group, true)
 		if err != nil {
 			return err
 		}
-		switch _, ended := m.ended.Load(row.Key); {
+		switch _, closed := m.closed.Load(row.Key); {
 		case m.expired(row) && row.Revision == 0: // one with a revision is sent, to end any lower one
-			m.ended.Store(row.Key, nil)
+			m.closed.Store(row.Key, nil)
 			left.Expired++
-		case ended, row.Group != "" && generation == "":
+		case closed, row.Group != "" && generation == "":
 			left.Skipped++
+		case row.Kind == Decided:
+			m.closed.Store(row.Key, nil)
+			if stored, err := m.loadDecided(ctx, r, row); err != nil {
+				return err
+			} else if !stored {
+				doubtful = append(doubtful, row)
+			}
 		default:
 			rows, generations = append(rows, row), append(generations, generation)
 			commands = append(commands, withRevision(loadCommand(row.Key, "UNUSED"), row))
@@ -79,111 +97,45 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	}
 	m.count(left)
 	done, err := r.store(ctx, commands)
-	m.count(done)
-	return err
+	if m.count(done); err != nil || m.name == nil {
+		return err
+	}
+	return m.noteOvertaken(ctx, r, append(doubtful, rows...))
 }
 
-func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) error {
-	return m.putUnlessWritten(ctx, r, row.Key, func(token string) (*Row, error) {
+// loadDecided reports whether the row was stored, or has expired.
+func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) (bool, error) {
+	done, err := m.putIfUnchanged(ctx, r, row.Key, func(token string) (*Row, error) {
 		lookups, err := r.lookUp(ctx, [][]string{{"WP.LOAD", row.Key, token, "UNUSED"}})
 		if err == nil && lookups[0].ticket == "" {
-			m.count(Totals{Skipped: 1})
 			return nil, nil
 		}
 		return row, err
-	})
-}
-
-// Overwrite stores each row that has not expired, whatever its key has. It makes ordinary writes, but those are
-// in no group. So it deletes the key of a group's row, and then fills it.
-func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) error {
-	return l.spread(ctx, thatFit(rows), func(ctx context.Context, r *region, batch []Row) error {
-		var commands [][]string
-		var decided []*Row
-		grouped := map[string]deletedRow{}
-		for _, row := range batch {
-			generation, err := l.generationOf(ctx, r, row.Group, false)
-			if err != nil {
-				return err
-			}
-			switch value := generation + string(row.Value); {
-			case l.expired(&row):
-			case row.Decided:
-				delete(grouped, row.Key)
-				decided = append(decided, &row)
-			case keyspace.OfGroup([]byte(row.Key)) || generation == "" && keyspace.GenerationOf(row.Value) == nil:
-				delete(grouped, row.Key)
-				commands = append(commands, l.setCommand(&row, value))
-			default:
-				row.Value, row.Revision = []byte(value), 0 // no revision may refuse it
-				grouped[row.Key] = deletedRow{&row, len(commands)}
-				commands = append(commands, []string{"WP.DEL", row.Key, "new", "ID", "*"})
-			}
-		}
-		if err := l.putAll(ctx, r, decided); err != nil {
-			return err
-		}
-		replies, err := r.doAll(ctx, commands)
-		if err == nil {
-			err = l.fillDeleted(ctx, r, slices.Collect(maps.Values(grouped)), replies)
-		}
-		l.count(Totals{Cached: len(replies), Expired: len(batch) - len(commands) - len(decided)})
-		return err
-	})
-}
-
-// deletedRow is a row, and the place in a batch of the command that deletes its key.
-type deletedRow struct {
-	*Row
-	place int
-}
-
-func (l *Loader) fillDeleted(ctx context.Context, r *region, rows []deletedRow, replies []valkey.ValkeyResult) error {
-	var loads, fills [][]string
-	for _, row := range rows {
-		token, _ := replies[row.place].ToString() // an empty one is refused
-		loads = append(loads, []string{"WP.LOAD", row.Key, token})
+	}, "NX")
+	if err == nil && done == (Totals{}) {
+		done.Skipped++
 	}
-	lookups, err := r.lookUp(ctx, loads)
-	if err != nil {
-		return err
-	}
+	m.count(done)
+	return done.Skipped == 0, err
+}
+
+// noteOvertaken finds the rows in whose place a decision has left something else.
+func (m *importer) noteOvertaken(ctx context.Context, r *region, rows []*Row) error {
+	keys, rowOf := make([]string, len(rows)), make(map[string]*Row, len(rows))
 	for i, row := range rows {
-		if lookups[i].ticket != "" { // or else a later write has come
-			fills = append(fills, l.fillCommand(row.Row, "", &lookups[i], ofAnyAge))
-		}
+		keys[i], rowOf[row.Key] = row.Key, row
 	}
-	_, err = r.doAll(ctx, fills)
-	return err
-}
-
-func (l *Loader) setCommand(row *Row, value string) []string {
-	if !row.Disputed {
-		return l.withExpiry([]string{"SET", row.Key, value}, row)
-	}
-	ttl := l.TTL
-	if !row.Expires.IsZero() {
-		ttl = max(row.Expires.Sub(l.now()), 1)
-	}
-	// Read-through calls load a value again if it was written with a revision.
-	return withTTL([]string{"WP.SET", row.Key, value, "new", "ID", "*", "REV", "0"}, ttl)
-}
-
-var errNoMoreWanted = errors.New("no more rows are wanted")
-
-// Rows yields what a source gives its sink, and then its error if it has one.
-func Rows(source func(Sink) error) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		err := source(func(page []Row) error {
-			for _, row := range page {
-				if !yield(row, nil) {
-					return errNoMoreWanted
-				}
+	return r.dump(ctx, keys, func(page []Row) error {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for _, ours := range page {
+			row := rowOf[ours.Key]
+			same := ours.Kind == Decided && ours.Type == row.Type && bytes.Equal(ours.Value, row.Value)
+			if ours.Kind.ofDecision() && !same && !m.expired(row) {
+				m.overtaken = append(m.overtaken, ours.Key)
+				m.name(ours.Key)
 			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errNoMoreWanted) {
-			yield(Row{}, err)
 		}
-	}
+		return nil
+	})
 }

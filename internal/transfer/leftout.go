@@ -3,6 +3,7 @@ package transfer
 import (
 	"fmt"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -15,14 +16,34 @@ type LeftOutError struct {
 }
 
 func (e *LeftOutError) Error() string {
-	return fmt.Sprintf("%d keys were left out, such as %.100q, because Waypoint lacks their type, or their size or deadline is over the limits; all the others are done", e.Keys, e.First)
+	return fmt.Sprintf("%d keys were left out, such as %.100q, because Waypoint lacks their type or the TTLs of their fields, or their size or deadline is over the limits; all the others are done", e.Keys, e.First)
 }
 
 func (e *LeftOutError) add(key string) {
 	e.Keys++
-	if e.Keys == 1 {
+	if e.Keys == 1 || key < e.First {
 		e.First = key
 	}
+}
+
+// leftOutKeys are those that Waypoint could not hold, as they were when last read.
+type leftOutKeys struct{ sync.Map }
+
+func (s *leftOutKeys) has(key string) bool {
+	_, has := s.Load(key)
+	return has
+}
+
+// err returns a LeftOutError, or nil if there are none.
+func (s *leftOutKeys) err() error {
+	var e LeftOutError
+	for key := range s.Range {
+		e.add(key.(string))
+	}
+	if e.Keys == 0 {
+		return nil
+	}
+	return &e
 }
 
 func fits(row *Row) bool {

@@ -50,10 +50,16 @@ func NewLoader(ctx context.Context, opts Region) (*Loader, error) {
 		return nil, err
 	}
 	l := &Loader{now: now, generations: map[string]string{}}
+	l.turnTo(opts)
+	return l, nil
+}
+
+// turnTo has all lanes use a region.
+func (l *Loader) turnTo(opts Region) {
 	for i := range l.lanes {
+		l.lanes[i].hangUp()
 		l.lanes[i] = region{opts: opts, turn: i}
 	}
-	return l, nil
 }
 
 // Close hangs up, and returns the totals.

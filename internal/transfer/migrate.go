@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A migration runs beside clients that write to the old cache and then to this one. It gets each key's
@@ -14,47 +17,118 @@ import (
 //
 // A change of TTL is no write while its key is absent here. So the TTL is read again after the fill.
 // If it has changed, the fill is cancelled and the key is copied again.
+//
+// Each key is copied and compared in its home. A decision there builds on a copy as soon as that is stored.
 
-// Migrate copies the keys of a source that have no value here. It fails if a value that a decision
-// has made here differs from the source's, unless overwrite lets the source's replace it.
-func (l *Loader) Migrate(ctx context.Context, source Source, overwrite bool) error {
-	w := &walk{Source: source, now: l.now}
-	m := &migration{Loader: l, source: w, overwrite: overwrite}
-	err := w.run(ctx, func(ctx context.Context) error {
-		keys := Rows(func(sink Sink) error { return w.scan(ctx, sink) })
-		return l.spread(ctx, keys, m.copy)
+// Migration says what Migrate is to do.
+type Migration struct {
+	Source
+	Cluster *topology.Map
+	// Reach says how to reach a region.
+	Reach func(stamp.Region) (Region, error)
+	// Overwrite lets the source's value replace any that differs.
+	Overwrite bool
+	// Name is told of each key that differs in the end.
+	Name func(key string)
+}
+
+// Migrate copies the keys of a source that have no value here. It fails unless the two then agree; see verify.go.
+func (l *Loader) Migrate(ctx context.Context, plan Migration) error {
+	m := &migration{Loader: l, plan: plan, source: &walk{Source: plan.Source, now: l.now}}
+	var verdict verdict
+	err := m.source.connected(func() error {
+		for _, home := range plan.homes() {
+			opts, err := plan.Reach(home)
+			if err != nil {
+				return err
+			}
+			l.turnTo(opts)
+			m.home = opts
+			if err := m.source.each(ctx, m.copyAll); err != nil {
+				return err
+			}
+			if err := m.verify(ctx, &verdict); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
-	return errors.Join(err, m.differences())
+	return errors.Join(err, verdict.tell(&plan))
+}
+
+// Homes returns the rules by which keys are copied.
+func Homes(m *topology.Map) []topology.Home {
+	table := m.Scopes.Current()
+	return slices.DeleteFunc(table.Homes.Rules(m), func(rule topology.Home) bool { return !table.Applies(rule) })
+}
+
+// homes returns the regions that may be the home of a key that matches.
+func (plan *Migration) homes() (homes []stamp.Region) {
+	prefix := plan.Match[:strings.IndexAny(plan.Match+"*", `*?[\`)]
+	for _, rule := range Homes(plan.Cluster) {
+		if !plan.Cluster.Scopes.LeavesOut(rule.Region, []byte(prefix)) {
+			homes = append(homes, rule.Region)
+		}
+	}
+	slices.Sort(homes)
+	return slices.Compact(homes)
 }
 
 type migration struct {
 	*Loader
-	source    *walk
-	overwrite bool
-	// differing is guarded by the Loader's mu; see compare.go.
-	differing []string
+	plan   Migration
+	source *walk
+	// home is the region whose keys are at hand.
+	home Region
+	// suspects are to be compared again. They are guarded by the Loader's mu.
+	suspects map[string]difference
 }
 
-func (m *migration) copy(ctx context.Context, r *region, keys []Row) (err error) {
-	names, loads := make([]string, len(keys)), make([][]string, len(keys))
-	for i := range keys {
-		names[i], loads[i] = keys[i].Key, loadCommand(keys[i].Key)
-	}
-	for try := 0; len(loads) > 0 && err == nil; try++ {
-		if try == maxRereads {
-			return fmt.Errorf("the TTL of %.100q kept changing while it was copied; run this again", loads[0][1])
+func (m *migration) elsewhere(key string) bool {
+	return m.plan.Cluster.Scopes.HomeOf([]byte(key), m.plan.Cluster).Region != m.home.Number
+}
+
+func (m *migration) copyAll(ctx context.Context, p *primary) error {
+	keys := Rows(func(sink Sink) error {
+		return p.scan(ctx, func(keys []Row) error {
+			return sink(slices.DeleteFunc(keys, func(row Row) bool { return m.elsewhere(row.Key) }))
+		})
+	})
+	return m.spread(ctx, keys, func(ctx context.Context, r *region, keys []Row) error {
+		return (&batchCopy{m, r, p, map[string]*pair{}}).run(ctx, keys)
+	})
+}
+
+// batchCopy copies some keys of one primary.
+type batchCopy struct {
+	*migration
+	r     *region
+	from  *primary
+	pairs map[string]*pair
+}
+
+func (c *batchCopy) run(ctx context.Context, keys []Row) (err error) {
+	var pairs []*pair
+	var loads [][]string
+	for _, row := range keys {
+		if !fits(&row) {
+			c.source.leaveOut(row.Key)
+			continue
 		}
-		loads, err = m.copyOnce(ctx, r, loads, try == 0)
+		p := &pair{key: row.Key}
+		c.pairs[p.key], pairs, loads = p, append(pairs, p), append(loads, loadCommand(p.key))
 	}
-	if err != nil {
-		return err
+	for try := 0; len(loads) > 0; try++ {
+		if loads, err = c.copyOnce(ctx, loads, try); err != nil {
+			return err
+		}
 	}
-	return m.compareDecided(ctx, r, names)
+	return c.settle(ctx, c.r, pairs, true)
 }
 
 // copyOnce copies the keys that some loads miss. It returns loads for those whose fills it has cancelled.
-func (m *migration) copyOnce(ctx context.Context, r *region, loads [][]string, first bool) (again [][]string, err error) {
-	lookups, err := r.lookUp(ctx, loads)
+func (c *batchCopy) copyOnce(ctx context.Context, loads [][]string, try int) (again [][]string, err error) {
+	lookups, err := c.r.lookUp(ctx, loads)
 	if err != nil {
 		return nil, err
 	}
@@ -65,45 +139,52 @@ func (m *migration) copyOnce(ctx context.Context, r *region, loads [][]string, f
 		switch key, found := loads[i][1], &lookups[i]; {
 		case found.found:
 			left.Cached++
-		case first && strings.HasPrefix(found.ticket, "!"): // it was just written here, and perhaps not yet in the source
+		case try == 0 && strings.HasPrefix(found.ticket, "!"): // it has just ended here, so the comparison must judge it
+			c.pairs[key].skipped = true
 			left.Skipped++
 		default:
 			keys, misses[key] = append(keys, Row{Key: key}), found
 		}
 	}
-	m.count(left)
-	err = m.source.read(ctx, keys, func(rows []Row, slack time.Duration) error {
-		cancelled, err := m.fill(ctx, r, rows, slack, misses)
+	c.count(left)
+	err = c.from.read(ctx, keys, func(rows []Row, slack time.Duration) error {
+		if err := c.fill(ctx, rows, misses); err != nil || try == maxRereads {
+			return err
+		}
+		cancelled, err := c.cancelRetimed(ctx, rows, slack, misses)
 		again = append(again, cancelled...)
 		return err
 	}, func(key string) error {
-		return m.putUnlessWritten(ctx, r, key, func(string) (*Row, error) { return m.source.readCollection(ctx, key) })
+		done, err := c.putIfUnchanged(ctx, c.r, key, func(string) (*Row, error) { return c.from.readCollection(ctx, key) }, "NX")
+		c.pairs[key].copied, c.pairs[key].skipped = done.Cached > 0, done.Skipped > 0
+		c.count(done)
+		return err
 	})
 	return again, err
 }
 
-func (m *migration) fill(ctx context.Context, r *region, rows []Row, slack time.Duration, misses map[string]*lookup) (again [][]string, err error) {
+func (c *batchCopy) fill(ctx context.Context, rows []Row, misses map[string]*lookup) error {
 	commands := make([][]string, len(rows))
 	for i := range rows {
-		commands[i] = m.fillCommand(&rows[i], "", misses[rows[i].Key], ofAnyAge)
+		commands[i], c.pairs[rows[i].Key].copied = c.fillCommand(&rows[i], "", misses[rows[i].Key], ofAnyAge), true
 	}
-	done, err := r.store(ctx, commands)
-	if err != nil {
-		return nil, err
-	}
-	changed, sourceErr := m.source.retimed(ctx, rows, slack)
-	commands = commands[:0]
+	done, err := c.r.store(ctx, commands)
+	c.count(done)
+	return err
+}
+
+func (c *batchCopy) cancelRetimed(ctx context.Context, rows []Row, slack time.Duration, misses map[string]*lookup) (again [][]string, err error) {
+	changed, sourceErr := c.from.retimed(ctx, rows, slack)
+	var commands [][]string
 	for _, key := range changed {
-		// An absence cancels the fill of its ticket, and no client's write.
-		commands = append(commands, []string{"WP.FILL", key, "", misses[key].token, misses[key].ticket, "ABSENT"})
+		commands = append(commands, absenceCommand(key, misses[key]))
 	}
-	replies, err := r.doAll(context.WithoutCancel(ctx), commands)
+	replies, err := c.r.doAll(context.WithoutCancel(ctx), commands)
 	for i := range replies {
 		if token, err := replies[i].ToString(); err == nil {
 			again = append(again, []string{"WP.LOAD", changed[i], token})
 		}
 	}
-	done.Cached = max(done.Cached-len(again), 0)
-	m.count(done)
+	c.count(Totals{Cached: -len(again)})
 	return again, cmp.Or(sourceErr, err)
 }

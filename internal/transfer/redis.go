@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Source is a running Redis or Valkey, or one of its cluster's servers. A transfer changes nothing there.
@@ -29,15 +32,9 @@ type Source struct {
 // this machine's clock, which the source's must bear out.
 func FromRedis(ctx context.Context, source Source, sink Sink) error {
 	w := &walk{Source: source, now: time.Now, doubtsClock: true}
-	return w.run(ctx, func(ctx context.Context) error {
-		return w.scan(ctx, func(keys []Row) error {
-			return w.read(ctx, keys, func(rows []Row, _ time.Duration) error { return sink(rows) }, func(key string) error {
-				row, err := w.readCollection(ctx, key)
-				if row == nil || err != nil {
-					return err
-				}
-				return sink([]Row{*row})
-			})
+	return w.connected(func() error {
+		return w.each(ctx, func(ctx context.Context, p *primary) error {
+			return p.scan(ctx, func(keys []Row) error { return p.readAll(ctx, keys, sink) })
 		})
 	})
 }
@@ -45,48 +42,68 @@ func FromRedis(ctx context.Context, source Source, sink Sink) error {
 // walk goes through the keys of one primary after another.
 type walk struct {
 	Source
-	server valkey.Client
-	// visit does the work on each.
-	visit func(context.Context) error
+	servers valkey.Client
 	// database is named as in INFO.
 	database string
 	now      Clock
 	// inCluster says that every primary is walked, and doubtsClock that now is this machine's own.
 	inCluster, doubtsClock bool
-
-	// mu guards leftOut, and is held during each exchange, so that the source has one set of replies in memory.
-	mu      sync.Mutex
-	leftOut LeftOutError
+	// visited has the primaries that have been reached, in order.
+	visited []*primary
+	leftOut leftOutKeys
+	// mu is held during each exchange, so that the source has one set of replies in memory.
+	mu sync.Mutex
 }
 
-func (w *walk) run(ctx context.Context, visit func(context.Context) error) error {
+// primary is one server of a walk.
+type primary struct {
+	*walk
+	server valkey.Client
+	// own is nil unless it is in a cluster.
+	own *slots
+	// timesFields and hasEvicted are what its INFO last said: that some field of a hash has a TTL, and that it has evicted a key.
+	timesFields, hasEvicted bool
+}
+
+// visitor does the work on one primary.
+type visitor func(context.Context, *primary) error
+
+// connected does some work while the source is connected. Its error includes any LeftOutError, if nothing else failed.
+func (w *walk) connected(work func() error) error {
 	opts, err := w.options()
 	if err != nil {
 		return err
 	}
-	servers, err := valkey.NewClient(opts)
-	if err != nil {
+	if w.servers, err = valkey.NewClient(opts); err != nil {
 		return fmt.Errorf("the source: %w", err)
 	}
-	defer servers.Close()
-	w.visit, w.database = visit, fmt.Sprint("db", opts.SelectDB)
-	if w.inCluster = servers.Mode() == valkey.ClientModeCluster; w.inCluster {
-		err = w.cluster(ctx, servers.Nodes())
-	} else {
-		w.server = servers
-		err = w.all(ctx)
-	}
-	if err != nil {
+	defer w.servers.Close()
+	w.database, w.inCluster = fmt.Sprint("db", opts.SelectDB), w.servers.Mode() == valkey.ClientModeCluster
+	if err := work(); err != nil {
 		return fmt.Errorf("copying the source: %w", err)
 	}
-	if w.leftOut.Keys > 0 {
-		return &w.leftOut
+	return w.leftOut.err()
+}
+
+func (w *walk) each(ctx context.Context, visit visitor) error {
+	if w.inCluster {
+		return w.cluster(ctx, visit)
+	}
+	return (&primary{walk: w, server: w.servers}).all(ctx, visit)
+}
+
+// primaryOf returns the last visited that had a key's slot, or nil.
+func (w *walk) primaryOf(key string) *primary {
+	for _, p := range slices.Backward(w.visited) {
+		if p.own == nil || p.own[keyspace.Slot([]byte(key))] {
+			return p
+		}
 	}
 	return nil
 }
 
-func (w *walk) do(ctx context.Context, commands ...valkey.Completed) []valkey.ValkeyResult {
-	replies, _, _ := w.timed(ctx, commands)
+func (p *primary) do(ctx context.Context, commands ...valkey.Completed) []valkey.ValkeyResult {
+	replies, _, _ := p.timed(ctx, commands)
 	return replies
 }
 
@@ -94,26 +111,27 @@ func (w *walk) do(ctx context.Context, commands ...valkey.Completed) []valkey.Va
 //
 // They do not count as a use of their keys, by which the source evicts. That is a setting
 // of the connection, which may be new. Redis before 7.2 refuses it.
-func (w *walk) timed(ctx context.Context, commands []valkey.Completed) (replies []valkey.ValkeyResult, asked time.Time, slack time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+func (p *primary) timed(ctx context.Context, commands []valkey.Completed) (replies []valkey.ValkeyResult, asked time.Time, slack time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	asked = w.now()
-	replies = w.server.DoMulti(ctx, slices.Insert(commands, 0, w.server.B().ClientNoTouch().On().Build())...)[1:]
-	return replies, asked, w.now().Sub(asked) + 3*time.Millisecond
+	asked = p.now()
+	replies = p.server.DoMulti(ctx, slices.Insert(commands, 0, p.server.B().ClientNoTouch().On().Build())...)[1:]
+	return replies, asked, p.now().Sub(asked) + 3*time.Millisecond
 }
 
 // cluster walks servers until every slot has been read from one that had all its keys
 // throughout. A replica is asked again after the others, since it may have taken over.
-func (w *walk) cluster(ctx context.Context, servers map[string]valkey.Client) error {
+func (w *walk) cluster(ctx context.Context, visit visitor) error {
+	servers := w.servers.Nodes()
 	var assigned, read slots
 	for {
 		var silent error
 		walked := false
 		for addr, server := range servers {
-			w.server = server
-			before, err := w.ownership(ctx)
+			p := &primary{walk: w, server: server}
+			before, err := p.ownership(ctx)
 			if err != nil {
 				silent = errors.Join(silent, fmt.Errorf("%s: %w", addr, err))
 				continue
@@ -122,7 +140,7 @@ func (w *walk) cluster(ctx context.Context, servers map[string]valkey.Client) er
 			if before.own.outside(&read) == 0 {
 				continue
 			}
-			if err := w.primary(ctx, before); err != nil {
+			if err := p.allSlots(ctx, before, visit); err != nil {
 				return fmt.Errorf("%s: %w", addr, err)
 			}
 			read.add(&before.own)
@@ -139,20 +157,21 @@ func (w *walk) cluster(ctx context.Context, servers map[string]valkey.Client) er
 	}
 }
 
-func (w *walk) ownership(ctx context.Context) (*ownership, error) {
-	nodes, err := w.do(ctx, w.server.B().ClusterNodes().Build())[0].ToString()
+func (p *primary) ownership(ctx context.Context) (*ownership, error) {
+	nodes, err := p.do(ctx, p.server.B().ClusterNodes().Build())[0].ToString()
 	if err != nil {
 		return nil, err
 	}
 	return parseOwnership(nodes)
 }
 
-// primary walks a server of a cluster, and checks that it kept the slots it began with.
-func (w *walk) primary(ctx context.Context, before *ownership) error {
-	if err := w.all(ctx); err != nil {
+// allSlots walks a server of a cluster, and checks that it kept the slots it began with.
+func (p *primary) allSlots(ctx context.Context, before *ownership, visit visitor) error {
+	p.own = &before.own
+	if err := p.all(ctx, visit); err != nil {
 		return err
 	}
-	after, err := w.ownership(ctx)
+	after, err := p.ownership(ctx)
 	if err == nil && (before.own.outside(&after.own) > 0 || before.epoch != after.epoch) {
 		return errors.New("its slots changed hands while it was read, so keys may be missing; run this again")
 	}
@@ -160,37 +179,42 @@ func (w *walk) primary(ctx context.Context, before *ownership) error {
 }
 
 // info returns the server's INFO by field.
-func (w *walk) info(ctx context.Context) (map[string]string, error) {
-	text, err := w.do(ctx, w.server.B().Info().Build())[0].ToString()
+func (p *primary) info(ctx context.Context) (map[string]string, error) {
+	text, err := p.do(ctx, p.server.B().Info().Build())[0].ToString()
 	fields := map[string]string{}
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
 		fields[name] = value
 	}
+	p.timesFields, p.hasEvicted = timedFields.MatchString(fields[p.database]), cmp.Or(fields["evicted_keys"], "0") != "0"
 	return fields, err
 }
 
+// timedFields matches the INFO of a database in which some field of a hash has a TTL, in Redis and in Valkey.
+var timedFields = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
+
 // all walks the server. A cursor means nothing to one that has restarted.
-func (w *walk) all(ctx context.Context) error {
-	asked := w.now()
-	before, err := w.info(ctx)
+func (p *primary) all(ctx context.Context, visit visitor) error {
+	asked := p.now()
+	before, err := p.info(ctx)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(w.vet(before), w.vetClock(before, asked)); err != nil {
+	if err := cmp.Or(p.vet(before), p.vetClock(before, asked)); err != nil {
 		return err
 	}
-	if err := w.visit(ctx); err != nil {
+	p.visited = append(p.visited, p)
+	if err := visit(ctx, p); err != nil {
 		return err
 	}
-	after, err := w.info(ctx)
+	after, err := p.info(ctx)
 	switch {
 	case err != nil:
 		return err
 	case after["run_id"] != before["run_id"] || after["role"] != before["role"]:
 		return errors.New("it was restarted or replaced while it was read, so keys may be missing; run this again")
 	case after["evicted_keys"] != before["evicted_keys"]:
-		w.Warn("the source is full, and evicted keys while it was read; raise its maxmemory to keep them all")
+		p.Warn("the source is full, and evicted keys while it was read; raise its maxmemory to keep them all")
 	}
 	return nil
 }

@@ -15,9 +15,9 @@ import (
 const maxSourceBytes = 64 * keycmd.MaxValueBytes
 
 // readCollection returns the row of a key that is not a string, or nil if that has gone or is left out.
-func (w *walk) readCollection(ctx context.Context, key string) (row *Row, err error) {
-	b := w.server.B()
-	replies := w.do(ctx, b.Type().Key(key).Build(), b.MemoryUsage().Key(key).Build())
+func (p *primary) readCollection(ctx context.Context, key string) (row *Row, err error) {
+	b := p.server.B()
+	replies := p.do(ctx, b.Type().Key(key).Build(), b.MemoryUsage().Key(key).Build())
 	name, err := replies[0].AsBytes()
 	if err != nil || string(name) == "none" {
 		return nil, err
@@ -28,16 +28,35 @@ func (w *walk) readCollection(ctx context.Context, key string) (row *Row, err er
 	}
 	t, known := keycmd.ParseType(name)
 	if !known || size > maxSourceBytes {
-		w.leaveOut(key)
+		p.leaveOut(key)
 		return nil, nil
 	}
-	err = w.fetch(ctx, t, []string{key}, func(rows []Row, _ time.Duration) error {
+	err = p.fetch(ctx, t, []string{key}, func(rows []Row, _ time.Duration) error {
 		if len(rows) > 0 {
 			row = &rows[0]
 		}
 		return nil
 	})
-	return row, err
+	if err != nil || row == nil || t != keycmd.Hash || !p.timesFields {
+		return row, err
+	}
+	if timed, err := p.hasTimedField(ctx, key); timed || err != nil {
+		p.leaveOut(key)
+		return nil, err
+	}
+	return row, nil
+}
+
+// hasTimedField reports whether any field of a hash has a TTL, which Waypoint cannot keep.
+func (p *primary) hasTimedField(ctx context.Context, key string) (bool, error) {
+	b := p.server.B()
+	fields, err := p.do(ctx, b.Hgetall().Key(key).Build())[0].AsStrMap()
+	if err != nil || len(fields) == 0 {
+		return false, err
+	}
+	ask := b.Hpttl().Key(key).Fields().Numfields(int64(len(fields))).Field(slices.Collect(maps.Keys(fields))...).Build()
+	ttls, err := p.do(ctx, ask)[0].AsIntSlice()
+	return slices.ContainsFunc(ttls, func(ttl int64) bool { return ttl >= 0 }), err
 }
 
 // wholeValue returns the command that reads all of a value.

@@ -26,9 +26,9 @@ const (
 type timedSink func(rows []Row, slack time.Duration) error
 
 // scan lists the server's keys, as rows with no values.
-func (w *walk) scan(ctx context.Context, sink Sink) error {
+func (p *primary) scan(ctx context.Context, sink Sink) error {
 	for cursor := uint64(0); ; {
-		step, err := w.do(ctx, w.server.B().Scan().Cursor(cursor).Match(w.Match).Count(scanKeys).Build())[0].AsScanEntry()
+		step, err := p.do(ctx, p.server.B().Scan().Cursor(cursor).Match(p.Match).Count(scanKeys).Build())[0].AsScanEntry()
 		if err != nil {
 			return err
 		}
@@ -42,21 +42,33 @@ func (w *walk) scan(ctx context.Context, sink Sink) error {
 	}
 }
 
+// readAll reads those of some keys that have a value of any type.
+func (p *primary) readAll(ctx context.Context, keys []Row, sink Sink) error {
+	return p.read(ctx, keys, func(rows []Row, _ time.Duration) error { return sink(rows) }, func(key string) error {
+		row, err := p.readCollection(ctx, key)
+		if row == nil || err != nil {
+			return err
+		}
+		return sink([]Row{*row})
+	})
+}
+
 // read asks for the values' sizes first, so that it never fetches much at once. It calls other with
 // each key that is not a string.
-func (w *walk) read(ctx context.Context, keys []Row, sink timedSink, other func(key string) error) error {
+func (p *primary) read(ctx context.Context, keys []Row, sink timedSink, other func(key string) error) error {
 	var commands []valkey.Completed
 	for i := range keys {
-		commands = append(commands, w.server.B().Strlen().Key(keys[i].Key).Build())
+		commands = append(commands, p.server.B().Strlen().Key(keys[i].Key).Build())
 	}
 	var page []string
 	var bytes int64
-	for i, reply := range w.do(ctx, commands...) {
+	for i, reply := range p.do(ctx, commands...) {
 		size, err := reply.AsInt64()
+		p.leftOut.Delete(keys[i].Key)
 		switch key := keys[i].Key; {
-		case refusedAs(err, "MOVED"): // a resharding left it behind, so no client can read it; primary checks the slots
+		case refusedAs(err, "MOVED"): // a resharding left it behind, so no client can read it; allSlots checks the slots
 		case size > keyspace.MaxValueBytes || !fits(&keys[i]):
-			w.leaveOut(key)
+			p.leaveOut(key)
 		case refusedAs(err, "WRONGTYPE"):
 			if err := other(key); err != nil {
 				return err
@@ -67,46 +79,49 @@ func (w *walk) read(ctx context.Context, keys []Row, sink timedSink, other func(
 			page, bytes = append(page, key), bytes+size
 		}
 		if bytes >= replyBytes {
-			if err := w.fetch(ctx, keycmd.String, page, sink); err != nil {
+			if err := p.fetch(ctx, keycmd.String, page, sink); err != nil {
 				return err
 			}
 			page, bytes = page[:0], 0
 		}
 	}
-	return w.fetch(ctx, keycmd.String, page, sink)
+	return p.fetch(ctx, keycmd.String, page, sink)
 }
 
-func (w *walk) fetch(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (err error) {
+func (p *primary) fetch(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (err error) {
 	for try := 0; len(keys) > 0 && err == nil; try++ {
 		if try == maxRereads {
 			return fmt.Errorf("the TTL of %.100q kept changing while it was read; run this again", keys[0])
 		}
-		keys, err = w.fetchOnce(ctx, t, keys, sink)
+		keys, err = p.fetchOnce(ctx, t, keys, sink)
 	}
 	return err
 }
 
 // fetchOnce reads each value between two readings of its TTL, and returns the keys for which those differ.
 // A transaction would be simpler, but a full Redis 7.0 refuses it.
-func (w *walk) fetchOnce(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (changed []string, err error) {
+func (p *primary) fetchOnce(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (changed []string, err error) {
 	const perKey = 3
 	var commands []valkey.Completed
 	for _, key := range keys {
-		b := w.server.B()
+		b := p.server.B()
 		commands = append(commands, b.Pttl().Key(key).Build(), wholeValue(b, t, key), b.Pttl().Key(key).Build())
 	}
-	replies, asked, slack := w.timed(ctx, commands)
+	replies, asked, slack := p.timed(ctx, commands)
 	page := make([]Row, 0, len(keys))
 	for i, key := range keys {
 		before, beforeErr := replies[perKey*i].AsInt64()
 		value, err := storedForm(t, replies[perKey*i+1])
 		ttl, ttlErr := replies[perKey*i+2].AsInt64()
-		row := Row{Key: key, Value: value, Type: t, Decided: t != keycmd.String}
+		row := Row{Key: key, Value: value, Type: t}
+		if t != keycmd.String {
+			row.Kind = Decided
+		}
 		switch {
 		case valkey.IsValkeyNil(err): // gone since the scan
 		case refusedAs(err, "WRONGTYPE"), errors.Is(err, keycmd.ErrLargeValue), len(value) > keyspace.MaxValueBytes,
 			ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
-			w.leaveOut(key)
+			p.leaveOut(key)
 		case beforeErr != nil || err != nil || ttlErr != nil:
 			return nil, errors.Join(fmt.Errorf("%.100q could not be read", key), beforeErr, err, ttlErr)
 		case ttl != before && (ttl < 0 || ttl > before || before-ttl > slack.Milliseconds()), ttl == noKey:
@@ -122,12 +137,12 @@ func (w *walk) fetchOnce(ctx context.Context, t keycmd.Type, keys []string, sink
 }
 
 // retimed returns the keys that are not known to have their rows' deadlines still, even if it fails.
-func (w *walk) retimed(ctx context.Context, rows []Row, slack time.Duration) (changed []string, err error) {
+func (p *primary) retimed(ctx context.Context, rows []Row, slack time.Duration) (changed []string, err error) {
 	commands := make([]valkey.Completed, len(rows))
 	for i := range rows {
-		commands[i] = w.server.B().Pttl().Key(rows[i].Key).Build()
+		commands[i] = p.server.B().Pttl().Key(rows[i].Key).Build()
 	}
-	replies, asked, ownSlack := w.timed(context.WithoutCancel(ctx), commands)
+	replies, asked, ownSlack := p.timed(context.WithoutCancel(ctx), commands)
 	for i := range rows {
 		ttl, ttlErr := replies[i].AsInt64()
 		same := ttl == noTTL
@@ -142,8 +157,4 @@ func (w *walk) retimed(ctx context.Context, rows []Row, slack time.Duration) (ch
 	return changed, err
 }
 
-func (w *walk) leaveOut(key string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.leftOut.add(key)
-}
+func (w *walk) leaveOut(key string) { w.leftOut.Store(key, nil) }

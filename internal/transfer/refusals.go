@@ -37,5 +37,5 @@ func stale(err error) bool { return refusedAs(err, "STALE") }
 func final(err error) bool {
 	text, refused := refusal(err)
 	prefix, _, _ := strings.Cut(text, " ")
-	return refused && !slices.Contains([]string{"TRYAGAIN", "CLUSTERDOWN", "BUSY", "TIMEOUT"}, prefix)
+	return refused && !slices.Contains([]string{"TRYAGAIN", "CLUSTERDOWN", "MASTERDOWN", "BUSY", "TIMEOUT"}, prefix)
 }

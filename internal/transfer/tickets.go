@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // lookup is a reply to WP.LOAD. It has a value, a ticket, or neither.
@@ -52,10 +53,18 @@ const ofAnyAge = "OLD"
 // fillCommand answers a miss with a row, which is stored behind its group's generation.
 func (l *Loader) fillCommand(row *Row, generation string, miss *lookup, options ...string) []string {
 	words := append(make([]string, 0, 10), "WP.FILL", row.Key, generation+string(row.Value), miss.token, miss.ticket)
-	if row.Disputed {
+	if row.Kind == Written {
+		return l.withExpiry(append(words[:3], token.New, miss.ticket, "WRITTEN"), row)
+	}
+	if row.Kind == Disputed {
 		words = append(words, "HINT")
 	}
 	return withRevision(l.withExpiry(append(words, options...), row), row)
+}
+
+// absenceCommand answers a miss with no row. That ends any fill, and no client's write.
+func absenceCommand(key string, miss *lookup) []string {
+	return []string{"WP.FILL", key, "", miss.token, miss.ticket, "ABSENT"}
 }
 
 func (l *Loader) withExpiry(words []string, row *Row) []string {

@@ -17,12 +17,31 @@ type Row struct {
 	Group    string
 	// Expires, unless zero, is when the value lapses.
 	Expires time.Time
-	// Disputed marks a value that Get gave, but that read-through calls would have loaded again.
-	Disputed bool
-	// Decided marks a value that a decision made. Only that may have a Type, and Value is then its stored form.
-	Decided bool
-	Type    keycmd.Type
+	Kind    Kind
+	// Type is String unless the row is Decided. Value is then in its stored form.
+	Type keycmd.Type
 }
+
+// Kind says what a row was in the cache that it comes from, and so how it must be stored.
+type Kind uint8
+
+// The kinds.
+const (
+	// Unmarked rows come from a database, from Redis, or from an export of a release that kept no kinds.
+	Unmarked Kind = iota
+	// Loaded is a fill.
+	Loaded
+	// Disputed is a hint: Get gave it, but read-through calls would have loaded it again.
+	Disputed
+	// Written is a value that was set, and Decided one that a decision made.
+	Written
+	Decided
+	// Ended stands for a key whose decided value has gone. It has no value, and is never exported.
+	Ended
+)
+
+// ofDecision reports whether a decision has left the key as it is.
+func (k Kind) ofDecision() bool { return k == Decided || k == Ended }
 
 // Sink takes a page of rows that were read a moment ago. An error ends the transfer.
 type Sink func(page []Row) error

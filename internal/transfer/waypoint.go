@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,10 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
-	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -111,56 +108,6 @@ type region struct {
 	// alone says that only this node's own replicas will do, so that it is soon given up if it fails.
 	alone    bool
 	followed time.Time
-}
-
-func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
-	reply, err := r.do(ctx, append([]string{"WP.EXPORT"}, keys...)...)
-	const surelyFit = keyspace.MaxReadBytes / keyspace.MaxValueBytes
-	if refusedWith(err, gateway.ErrTooLarge) && len(keys) > surelyFit {
-		for some := range slices.Chunk(keys, max(len(keys)/8, surelyFit)) {
-			if err := r.dump(ctx, some, sink); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	fields, err := reply.ToArray()
-	if err != nil || len(fields) != 3*len(keys) {
-		return errors.Join(errors.New("the reply to WP.EXPORT is malformed"), err)
-	}
-	page := make([]Row, 0, len(keys))
-	for i, key := range keys {
-		value, err := fields[2*len(keys)+i].AsBytes()
-		if valkey.IsValkeyNil(err) {
-			continue // gone since the scan
-		}
-		deadline, deadlineErr := fields[i].AsInt64()
-		row := Row{Key: key, Value: value}
-		if err = errors.Join(err, deadlineErr, row.takeKind(fields[len(keys)+i])); err != nil {
-			return err
-		}
-		if deadline > 0 {
-			row.Expires = time.UnixMilli(deadline)
-		}
-		page = append(page, row)
-	}
-	return sink(page)
-}
-
-// takeKind reads an element of WP.EXPORT's second list.
-func (row *Row) takeKind(kind valkey.ValkeyMessage) (err error) {
-	if kind.IsInt64() {
-		row.Disputed, err = kind.AsBool()
-		return err
-	}
-	name, err := kind.AsBytes()
-	if row.Type, row.Decided = keycmd.ParseType(name); !row.Decided {
-		return errors.Join(fmt.Errorf("the type %q is unknown; use the cluster's release of this program", name), err)
-	}
-	return nil
 }
 
 // do runs a read at one node after another, until one answers it or refuses it for good.

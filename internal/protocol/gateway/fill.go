@@ -33,6 +33,8 @@ type Ticket struct {
 	At stamp.Time
 	// Hint says that the row is from a backup, in which read-through calls did not trust it. It stays a miss for them.
 	Hint bool
+	// Written says that the row is from a backup, in which it was a written value. The Miss is of an unused key.
+	Written bool
 	// Absent says that the database had no row for the Miss, so the Fill has no value but any generation.
 	// With a TTL, that is cached.
 	Absent bool
@@ -149,6 +151,7 @@ func (c *fill) send(g *Gateway) {
 	} else if c.Ticket.Absent {
 		c.request.Write.Record = mvcc.Absence(&c.request.Write.Record)
 	}
+	c.request.Write.Restores = c.Ticket.Written
 	if c.Ticket.Hint {
 		mvcc.InheritDispute(&c.request.Write.Record)
 	}

@@ -37,6 +37,8 @@ func (op *Op) writesValue() bool {
 	switch op.Kind {
 	case Set:
 		return op.Revision == 0
+	case Fill:
+		return op.Ticket.Written
 	case Atomic:
 		return slices.ContainsFunc(op.Changes, func(ch Change) bool { return !ch.Delete && ch.Retimes == nil })
 	default:

@@ -30,9 +30,7 @@ type line struct {
 	Rev         int64           `json:"rev,omitempty"`
 	Group       text            `json:"group,omitempty"`
 	ExpiresMs   *int64          `json:"expires_unix_ms,omitempty"`
-	Disputed    bool            `json:"disputed,omitempty"`
-	// Type is given for a decided value.
-	Type string `json:"type,omitempty"`
+	marks
 	// CRC32, if present, is the row's checksum.
 	CRC32 *uint32 `json:"crc32,omitempty"`
 	// BeganMs stands alone on the first line of an export, unless that is of an earlier release.
@@ -141,10 +139,10 @@ func (l *line) row() (row transfer.Row, err error) {
 	if l.Rev < 0 {
 		return row, fmt.Errorf("the revision is negative (%d)", l.Rev)
 	}
-	if row.Type, row.Decided = keycmd.ParseType([]byte(l.Type)); l.Type != "" && (!row.Decided || l.Rev != 0 || l.Group != "") {
-		return row, errors.New(`a "type" is string, hash, set, zset or list, and its row has no "rev" or "group"`)
+	if err := l.takeKind(&row); err != nil {
+		return row, err
 	}
-	row.Value, row.Revision, row.Disputed = l.Value, l.Rev, l.Disputed
+	row.Value, row.Revision = l.Value, l.Rev
 	if l.ExpiresMs != nil {
 		row.Expires = time.UnixMilli(max(*l.ExpiresMs, 0))
 	}
@@ -154,8 +152,12 @@ func (l *line) row() (row transfer.Row, err error) {
 	case l.Value[0] == '"':
 		row.Value, err = unquote(l.Value)
 	}
-	if err == nil && l.CRC32 != nil && *l.CRC32 != checksum(&row) {
+	if err == nil && l.CRC32 != nil && *l.CRC32 != checksum(&row, l.marks) {
 		err = errDamaged
+	}
+	// Release 2ca5181a exported a loaded row as decided once its TTL had been changed. Only a group's shows that.
+	if l.Kind == "" && l.Type == keycmd.String.String() && keyspace.GenerationOf(row.Value) != nil {
+		row.Kind = transfer.Disputed
 	}
 	return row, err
 }

@@ -37,15 +37,14 @@ type exportedLine struct {
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	ExpiresMs   *int64  `json:"expires_unix_ms,omitempty"`
 	Disputed    bool    `json:"disputed,omitempty"`
+	Kind        string  `json:"kind,omitempty"`
 	CRC32       uint32  `json:"crc32"`
 }
 
-// Write adds a row's key, value, deadline and any dispute or type, with their checksum.
+// Write adds a row's key, value, deadline and kind, with their checksum.
 func (w *Writer) Write(row *transfer.Row) error {
-	l := exportedLine{Disputed: row.Disputed, CRC32: checksum(row)}
-	if row.Decided {
-		l.Type = row.Type.String()
-	}
+	m := marksOf(row)
+	l := exportedLine{Type: m.Type, Disputed: m.Disputed, Kind: m.Kind, CRC32: checksum(row, m)}
 	if utf8.ValidString(row.Key) {
 		l.Key = &row.Key
 	} else {

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+)
+
+func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	c, client := resptest.Dial(t, cluster.Node("us-east-1").Addr), caller{t: t, token: "new"}
+	for _, command := range []string{"INCR sold", "INCR seen", "SET seat bob NX", "SADD tags x", "SREM tags x", "SET same ada NX", "SET fare 455", "DEL code"} {
+		client.do(c, command)
+	}
+	cluster.AwaitVisible(t, client.token)
+	out, err := waypoint(t, "import", "--dir", cluster.Dir(), fileOf(t,
+		`{"key":"sold","type":"string","value":"1000"}`, `{"key":"seen","kind":"written","value":"7"}`, `{"key":"seat","type":"string","value":"ada"}`,
+		`{"key":"tags","value":"y"}`, `{"key":"same","type":"string","value":"ada"}`, `{"key":"fare","kind":"written","value":"399"}`,
+		`{"key":"code","kind":"written","value":"4711"}`, `{"exported":7}`))
+	for key, lost := range map[string]bool{"sold": true, "seen": true, "seat": true, "tags": true, "same": false, "fare": false, "code": false} {
+		if err == nil || strings.Contains(out, `differs: "`+key) != lost {
+			t.Errorf("%s is lost: %v; the import gave %v:\n%s", key, lost, err, out)
+		}
+	}
+	c.Expect("MGET sold fare code", "*[$1 $455 _]")
+}
+
+func TestARowThatHasExpiredHidesTheRowsThatItBeats(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	c := resptest.Dial(t, cluster.Node("us-east-1").Addr)
+	end := []string{`{"exported":6}`}
+	var expired, lasting []string
+	for i, kinds := range [][2]string{{`"type":"string"`, `"type":"string"`}, {`"type":"string"`, `"kind":"written"`}, {`"kind":"loaded"`, `"type":"string"`}} {
+		key := `{"key":"` + "abc"[i:i+1] + `",`
+		expired, lasting = append(expired, key+kinds[0]+`,"value":"new","expires_unix_ms":1}`), append(lasting, key+kinds[1]+`,"value":"old"}`)
+	}
+	wantOutput(t, "0 cached", "import", "--dir", cluster.Dir(), fileOf(t, slices.Concat(expired, lasting, end)...))
+	c.Expect("EXISTS a b c", ":0")
+	wantOutput(t, "3 expired", "import", "--overwrite", "--dir", cluster.Dir(), fileOf(t, slices.Concat(lasting, expired, end)...))
+	c.Expect("EXISTS a b c", ":0")
+}

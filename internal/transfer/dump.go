@@ -1,0 +1,85 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+)
+
+// dump reads those of some keys that have a value, or have Ended.
+func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	reply, err := r.do(ctx, append([]string{"WP.EXPORT"}, keys...)...)
+	const surelyFit = keyspace.MaxReadBytes / keyspace.MaxValueBytes
+	if refusedWith(err, gateway.ErrTooLarge) && len(keys) > surelyFit {
+		for some := range slices.Chunk(keys, max(len(keys)/8, surelyFit)) {
+			if err := r.dump(ctx, some, sink); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	fields, err := reply.ToArray()
+	if err != nil || len(fields) != 3*len(keys) {
+		return errors.Join(errors.New("the reply to WP.EXPORT is malformed"), err)
+	}
+	page := make([]Row, 0, len(keys))
+	for i, key := range keys {
+		row := Row{Key: key}
+		if err := row.takeKind(fields[len(keys)+i]); err != nil {
+			return err
+		}
+		if row.Kind == Ended {
+			page = append(page, row)
+		}
+		if row.Value, err = fields[2*len(keys)+i].AsBytes(); valkey.IsValkeyNil(err) {
+			continue
+		}
+		deadline, deadlineErr := fields[i].AsInt64()
+		if err = errors.Join(err, deadlineErr); err != nil {
+			return err
+		}
+		if deadline > 0 {
+			row.Expires = time.UnixMilli(deadline)
+		}
+		page = append(page, row)
+	}
+	return sink(page)
+}
+
+// takeKind reads an element of WP.EXPORT's second list.
+func (row *Row) takeKind(kind valkey.ValkeyMessage) error {
+	if kind.IsInt64() {
+		hint, err := kind.AsBool()
+		if row.Kind = Loaded; hint {
+			row.Kind = Disputed
+		}
+		return err
+	}
+	name, err := kind.AsBytes()
+	t, typed := keycmd.ParseType(name)
+	switch {
+	case typed:
+		row.Kind, row.Type = Decided, t
+	case string(name) == "written":
+		row.Kind = Written
+	case string(name) == "ended":
+		row.Kind = Ended
+	default:
+		return errors.Join(fmt.Errorf("the kind %q is unknown; use the cluster's release of this program", name), err)
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+# A migration that lost data and exited 0
+
+**Found by** an independent model testing backups, in seven forms. None needed a fault.
+
+| how it showed | cause |
+| --- | --- |
+| Collections of 100 entries were missing, after an `RPUSH` and an `LPOP` in both caches. | The two commands made the key here and ended it. The import took that for a delete, and compared only keys that had a value. |
+| In an upgraded cluster, one `HDEL` did the same. | There a decision that finds nothing leaves a tombstone. |
+| Counters of 1001 were at 1. | The import ran outside their home, and compared its own fill, which the home had yet to get. |
+| A string that `SET XX` had replaced stayed for good. | Only decided values were compared. |
+| A hash had its old deadline. | Deadlines were not compared. |
+| A counter that the old cache lacked never expired. | Only the source's keys were compared. |
+| A hash field outlived its TTL. | Nothing asked for it. |
+
+**Cause.** The comparison was made for one known race, and assumed the rest.
+
+**Fix.** Every key of either cache is compared, by type, value and deadline; `transfer/verify.go` has the rounds. Hashes with TTLs of fields are left out, and counted.
+
+## Options
+
+| question | option | verdict |
+| --- | --- | --- |
+| How to see the home | Read each key by `WP.DO` | Any decision mixes its prefix, which would end the fallback of an application that has only rows. |
+| | `WP.SYNC`, then read locally | It brings the home's writes here, but does not show that the home has the fills. |
+| | **Copy each key in its home** | Chosen. The command must reach those regions. |
+| Keys only in Waypoint | Delete them with `--overwrite` | A command that was safe in a shared cluster would erase other applications' keys. |
+| | **Name them, and fail** | Chosen. A plain string gets a warning if the source evicts, or no import from a full cache could succeed. |
+| Mending a string | `PUT` under `WATCH` | It would become decided, and never be evicted or reloaded. |
+| | **Another fill** | Chosen. `WP.LOAD` with a prefix that no value has gives a ticket for a live key. |
+
+These were compared on paper. A key that clients set all the time never agrees at one moment, so a new blind write between two looks counts as agreement: it has replaced whatever the import left.
+
+The first run of the random test found a string that took no fill, because a conditional `EXPIRE` had made it a decided hint.
+
+**Cost.** The source's values are read twice, and decided ones three times. The cluster's keys are listed once. Each home adds a pause of a second, or three if keys differ. That was not timed on a large cache. A cluster with other applications' keys needs `--match` to exit 0.
+
+**What is left.** An increment that stays between the caches until the import has ended is still made twice; [no design avoids that](decisions-beside-a-migration.md). It must now stall for a second, where a moment was enough.
+
+**Tests.** `TestAMigrationNamesEveryKeyOnWhichTheCachesDoNotAgree` sends seeded commands of every type to Valkey and two regions, before and during an import. `TestAMigrationMendsWhatCommandsBesideItsCopyHaveLeft` and `TestAMigrationFailsOnKeysThatItCannotMendOrCarry` fix the races' order.
