@@ -28,4 +28,4 @@ A home never follows liveness, since nodes learn of a retirement at different ti
 
 The first version asked for every node's word, as scopes do. That would have made retiring the first region wait for any dead node in the cluster, which it had never done. The next moved homes before it looked at the region, and so waited for ever on a silent one in place of suggesting `--gone`.
 
-A cluster that makes no decisions should not look unwell after a loss, so status lists halted shards apart from its problems.
+Status once listed halts apart from its problems, so that a cluster which makes no decisions would not look unwell. That and other gaps are in [Halts and receipts follow a key](halts-follow-a-key.md).

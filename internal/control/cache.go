@@ -15,8 +15,11 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
-// cacheFormat numbers the layout of the cached files.
-const cacheFormat = 1
+// cacheFormat numbers the layout of the cached files. Releases up to 2ca5181a wrote the first.
+const (
+	firstCacheFormat = 1
+	cacheFormat      = 2
+)
 
 // cache keeps each region's State in a file of its own, so that a change in one
 // region rewrites only that.
@@ -63,6 +66,9 @@ func (c *cache) load(log *slog.Logger) (all states, err error) {
 			return all, fmt.Errorf("%s belongs to the node %q, not %q; each node needs its own --dir", c.dir, file.Owner, c.owner)
 		}
 		if err = errors.Join(err, json.Unmarshal(file.State, &s)); err == nil {
+			if s != nil && s.Retired && file.Format == firstCacheFormat {
+				s.RetiredByOldRelease = true
+			}
 			err = all.merge(s)
 		}
 		if err != nil {

@@ -66,7 +66,7 @@ func (a *Agent) retire(ctx context.Context, all states, c Command) error {
 	var nodes []address
 	for _, s := range leaving {
 		end := &State{
-			Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true, WoundDown: s.WoundDown},
+			Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true, WoundDown: s.WoundDown, RetiredByOldRelease: s.RetiredByOldRelease},
 			Cluster: s.Cluster, Shards: s.Shards, Index: s.Index, Scopes: a.newestScopes(),
 		}
 		if c.WoundDown && !s.WoundDown && !s.Retired {

@@ -75,6 +75,11 @@ func TestACounterWhoseHomeIsGoneWaitsForTheOperator(t *testing.T) {
 	if status, _ := r.try("status"); !strings.Contains(status, "waypoint home resume") {
 		t.Error("status does not say what to do")
 	}
+	r.run("home", "remove", "count:")
+	if _, err := r.increment(cache, time.Second); err == nil {
+		t.Error("a decision was made once its rule was removed")
+	}
+	r.refuses("waypoint home resume", "status", "--check")
 	r.run("home", "resume")
 	if count, err := r.increment(cache, giveUpAfter); count != 1 || err != nil {
 		t.Errorf("got %d, %v", count, err)

@@ -20,7 +20,7 @@ func (a *Admin) ListHomes(ctx context.Context) error {
 		return err
 	}
 	table := m.Scopes.Current()
-	rules := slices.DeleteFunc(table.Homes.Rules(m), func(rule topology.Home) bool { return !m.Scopes.Applies(rule) })
+	rules := slices.DeleteFunc(table.Homes.Rules(m), func(rule topology.Home) bool { return rule.Follows || !m.Scopes.Applies(rule) })
 	slices.SortStableFunc(rules, func(a, b topology.Home) int { return cmp.Compare(b.Prefix, a.Prefix) })
 	lines := tabwriter.NewWriter(a.Out, 0, 0, 2, ' ', 0)
 	for _, rule := range rules {
@@ -29,8 +29,25 @@ func (a *Admin) ListHomes(ctx context.Context) error {
 	if err := lines.Flush(); err != nil {
 		return err
 	}
-	for _, trouble := range m.HomeTroubles() {
-		a.say("%s", trouble)
+	if table.MovingHomes() {
+		a.say("%s", topology.UnfinishedHomes)
+	}
+	return a.sayHalts(ctx)
+}
+
+// sayHalts tells of the keys that take no decisions.
+func (a *Admin) sayHalts(ctx context.Context) error {
+	regions, err := a.surveyOthers(ctx)
+	if err != nil {
+		return err
+	}
+	for _, halt := range regions[0].cluster.Halts() {
+		a.say("%s", halt)
+	}
+	for _, r := range regions {
+		if r.any(func(node *control.Report) bool { return len(node.Vitals.Scopes.Halted) > 0 }) {
+			a.say("a loss has halted decisions in %s; once the longest hold has ended, run `waypoint home resume`", r.Name)
+		}
 	}
 	return nil
 }
@@ -55,11 +72,16 @@ func (a *Admin) RemoveHome(ctx context.Context, prefix string) error {
 
 func (a *Admin) changeHomeOf(ctx context.Context, change topology.HomeChange) error {
 	m, err := a.changeHomes(ctx, change)
-	if err == nil {
-		rule := m.Scopes.HomeOf([]byte(change.Prefix), m)
-		a.say("%s are decided in %s", m.DescribeHome(topology.Home{Prefix: change.Prefix}), m.Regions[rule.Region].Name)
+	if err != nil {
+		return err
 	}
-	return err
+	a.sayHome(m, change.Prefix)
+	return a.sayHalts(ctx)
+}
+
+func (a *Admin) sayHome(m *topology.Map, prefix string) {
+	rule := m.Scopes.HomeOf([]byte(prefix), m)
+	a.say("%s are decided in %s", m.DescribeHome(topology.Home{Prefix: prefix}), m.Regions[rule.Region].Name)
 }
 
 // ResumeHomes lets shards decide again after the losses so far, and gives the homes of
@@ -69,21 +91,14 @@ func (a *Admin) ResumeHomes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	change := topology.HomeChange{Do: topology.ResumeHomes}
-	var now stamp.Time
+	var haltedAt, now stamp.Time
 	for _, r := range regions {
 		now = max(now, r.now())
 		for _, report := range r.present {
-			change.Resumed[r.Index] = max(change.Resumed[r.Index], report.Vitals.Scopes.HaltedAt)
+			haltedAt = max(haltedAt, report.Vitals.Scopes.HaltedAt)
 		}
 	}
-	m := regions[0].cluster
-	for index, r := range m.Regions {
-		if r.Gone() && m.Scopes.LatestHomes().Resumed[index] == 0 {
-			change.Resumed[index] = now
-		}
-	}
-	if _, err = a.changeHomes(ctx, change); err == nil {
+	if _, err = a.changeHomes(ctx, regions[0].cluster.Resumption(haltedAt, now)); err == nil {
 		a.say("decisions go on after every loss so far")
 	}
 	return err

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"text/tabwriter"
@@ -100,11 +101,13 @@ func (a *Admin) RemoveScope(ctx context.Context, prefix string) error {
 // changeScope takes the table through the steps of topology.Scopes. If the prefix already
 // has the regions, it withdraws any other change of it.
 func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
+	var first *topology.Map
 	return poll(ctx, func() (bool, error) {
 		m, err := a.cluster(ctx)
 		if err != nil {
 			return false, err
 		}
+		first = cmp.Or(first, m)
 		table := m.Scopes.Current()
 		step := control.Command{Do: control.DoProposeScope, Scope: change, Seen: table.Version, LeftFormat: topology.LeftLossFormat}
 		reached := where(m, table.Regions(change.Prefix)) == where(m, change.Regions)
@@ -112,6 +115,7 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 		switch {
 		case reached && table.Change.Prefix != change.Prefix:
 			a.say("keys that begin with %q are kept in %s", change.Prefix, where(m, change.Regions))
+			a.sayMovedHomes(first, m, change.Prefix)
 			return true, nil
 		case reached, table.Change == change && !m.Open(change.Regions):
 			if may, err := a.mayWithdraw(ctx, m); !may {
@@ -135,6 +139,19 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 		}
 		return false, refusal
 	})
+}
+
+// sayMovedHomes tells of the keys with a prefix that a change of its scope has given another home, or left halted.
+func (a *Admin) sayMovedHomes(before, m *topology.Map, prefix string) {
+	table := before.Scopes.Current()
+	for _, rule := range table.Homes.Under(before.Scopes.Regions(prefix), prefix, before) {
+		if keys := max(rule.Prefix, prefix); m.Scopes.HomeOf([]byte(keys), m).Region != rule.Region {
+			a.sayHome(m, keys)
+		}
+	}
+	for _, halt := range m.Halts() {
+		a.say("%s", halt)
+	}
 }
 
 // mayWithdraw reports whether the change cannot have been committed. An earlier Raft group

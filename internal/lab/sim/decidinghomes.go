@@ -55,18 +55,18 @@ func (w *world) resumeEagerly() {
 
 // resumeDecisions is `waypoint home resume`.
 func (w *world) resumeDecisions() {
-	var upTo stamp.Vector
+	var haltedAt stamp.Time
 	for _, m := range w.machines {
 		if m.running() {
-			upTo.Raise(stamp.Region(m.region), m.node.Status().Scopes.HaltedAt)
+			haltedAt = max(haltedAt, m.node.Status().Scopes.HaltedAt)
 		}
 	}
-	for r, region := range w.control.current.Regions {
-		if region.Gone() && w.scopes().Current().Homes.Resumed[r] == 0 {
-			upTo[r] = w.highest
-		}
+	word, homes := w.control.current.Resumption(haltedAt, w.highest), w.scopes().LatestHomes()
+	news := homes.Awaits(word.Accepted)
+	for r := range stamp.Region(stamp.MaxRegions) {
+		news = news || homes.Unreleasing(r, w.control.current)
 	}
-	if upTo != (stamp.Vector{}) && w.changeHomes(topology.HomeChange{Do: topology.ResumeHomes, Resumed: upTo}) {
+	if news && w.changeHomes(word) {
 		w.count("decisions resumed")
 	}
 }

@@ -19,7 +19,7 @@ type Overview struct {
 	Regions []Region `json:"regions"`
 	// Problems has likely causes before their effects.
 	Problems []Problem `json:"problems"`
-	// Halts keep some keys from taking decisions. A cluster may make none, so they are not Problems.
+	// Halts keep some keys from taking decisions. They are also among the Problems.
 	Halts []string `json:"halts"`
 	// Repairs tell the progress of copies.
 	Repairs []string `json:"repairs"`
@@ -136,7 +136,8 @@ func (s *Survey) Overview() *Overview {
 		}
 	}
 	o.HotKeys = Hottest(hot)
-	o.Problems, o.Halts, o.Repairs = s.diagnose(o), s.halts(), s.repairs()
+	o.Halts, o.Repairs = s.halts(), s.repairs()
+	o.Problems = s.diagnose(o)
 	return o
 }
 

@@ -86,9 +86,6 @@ func (o *Overview) Text(all bool) string {
 		}
 		fmt.Fprintf(&b, "\nData loss: %s\n", loss.Text)
 	}
-	for _, halt := range o.Halts {
-		fmt.Fprintf(&b, "\nDecisions: %s\n", halt)
-	}
 	const fewRepairs = 3
 	for i, repair := range o.Repairs {
 		if i == fewRepairs && !all {

@@ -74,6 +74,8 @@ func (m *member) hear(peer *member) {
 	}
 }
 
+func (m *member) LostIn(stamp.Region) stamp.Time { return 0 }
+
 func (m *member) Highest(key []byte) mvcc.Record { return m.Read(key).Record }
 
 func (m *member) Read(key []byte) *Reading {
@@ -194,7 +196,7 @@ func TestDecisionsEndWithAReleaseThatTheirNodeHasNotHeardOf(t *testing.T) {
 			g.step()
 		}
 	}
-	moved := topology.Home{Region: 1, Since: [stamp.MaxRegions]uint64{1}}
+	moved := topology.Home{Region: 1, Waits: topology.Waits{Since: [stamp.MaxRegions]uint64{1}}}
 	g.members[0].env.Scopes = &topology.Scopes{Homes: topology.Homes{Epoch: 1, List: []topology.Home{moved}}}
 	if run(); g.members[1].store[string(reservedKey(releaseClass, 0))] == nil {
 		t.Fatal("no release was made")

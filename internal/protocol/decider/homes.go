@@ -2,11 +2,14 @@ package decider
 
 import (
 	"math"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // When a key's home moves, the old home publishes a release, after which no batch of its own has the key.
@@ -14,6 +17,7 @@ import (
 //
 // A shard that may have lost decisions could grant a hold twice. So it decides and releases nothing
 // until an operator says so, and it then refuses the IDs from before the loss, whose receipts may be gone.
+// The same goes for the heir of a region that was retired before it had released, in whatever way.
 
 // estate is what a turn has taken over from other deciders, and from what it has read.
 type estate struct {
@@ -51,7 +55,7 @@ func (d *Decider) homes() *topology.Homes {
 }
 
 // Halted reports whether the shard waits for an operator's word on its last loss.
-func (d *Decider) Halted() bool { return d.LostAt() > d.homes().Resumed[d.home] }
+func (d *Decider) Halted() bool { return d.homes().Awaits(d.LostAt()) }
 
 // InUse reports whether anybody is known to need the shard's decisions in this region.
 func (d *Decider) InUse() bool {
@@ -80,17 +84,21 @@ func afterLoss(last *wire.Succession, lostAt stamp.Time) wire.Proposal {
 }
 
 func (d *Decider) titleTo(rule *topology.Home, b *batch) title {
-	if b.LostAt > d.homes().Resumed[d.home] {
+	switch homes := d.homes(); {
+	case homes.Awaits(b.LostAt):
 		return title{halted: true, awaits: d.home}
+	case homes.Awaits(rule.Halt.At):
+		return title{halted: true, awaits: rule.Halt.Region}
 	}
-	t := title{clear: true, lostAt: b.LostAt}
+	t := title{clear: true, lostAt: b.LostAt, firstID: max(rule.FirstID, rule.Halt.At)}
 	for r, since := range rule.Since {
 		r, left := stamp.Region(r), &d.turn.estate.legacies[r]
 		if since == 0 || r == d.home {
 			continue
 		}
 		if left.epoch < since && !d.inherit(r, since, b) {
-			return title{halted: d.Env.Map.Regions[r].Gone() && d.homes().Resumed[r] == 0, awaits: r}
+			halt := d.unreleased(rule)
+			return title{halted: halt.At != 0, awaits: halt.Region}
 		}
 		t.lostAt, t.firstID = max(t.lostAt, left.lostAt), max(t.firstID, left.goneAt)
 	}
@@ -98,7 +106,68 @@ func (d *Decider) titleTo(rule *topology.Home, b *batch) title {
 	return t
 }
 
-// inherit takes over from region r, if that has released an epoch or its history has ended.
+// unreleased returns the loss that keeps an earlier home from releasing a rule's keys, or zero.
+func (d *Decider) unreleased(rule *topology.Home) topology.Halt {
+	for r, since := range rule.Since {
+		r := stamp.Region(r)
+		if since == 0 || r == rule.Region {
+			continue
+		}
+		if halt := d.haltOf(r); halt.At != 0 && wire.ProposalHead(d.Replica.Highest(reservedKey(releaseClass, r)).Value).Released < since {
+			return halt
+		}
+	}
+	return topology.Halt{}
+}
+
+// haltOf returns the loss that region r's part of the shard is known to wait on, or zero.
+func (d *Decider) haltOf(r stamp.Region) topology.Halt {
+	lostAt := d.Replica.LostIn(r)
+	switch homes := d.homes(); {
+	case r == d.home && d.Halted():
+		return topology.Halt{At: d.LostAt(), Region: r}
+	case homes.Unreleasing(r, d.Env.Map):
+		return topology.Halt{At: d.Env.Now, Region: r}
+	case d.Env.Map.Live(r) && homes.Awaits(lostAt):
+		return topology.Halt{At: lostAt, Region: r}
+	}
+	return topology.Halt{}
+}
+
+// Bereft reports whether some keys of this region wait for an operator, since an earlier home will not release them.
+func (d *Decider) Bereft() bool {
+	return slices.ContainsFunc(d.homes().List, func(rule topology.Home) bool {
+		return rule.Set == d.Regions && rule.Region == d.home && d.Env.Scopes.Applies(rule) && d.unreleased(&rule).At != 0
+	})
+}
+
+// Handover tells of any loss that keeps keys with a prefix from being decided, in any region.
+func (d *Decider) Handover(prefix string) (known topology.Handover) {
+	for _, rule := range d.homes().Under(d.Regions, prefix, d.Env.Map) {
+		known.Note(rule.Prefix, d.haltOf(rule.Region))
+		known.Note(rule.Prefix, d.unreleased(&rule))
+	}
+	return known
+}
+
+// RanAt returns the time of the batch whose receipts a record has or may yet give, or zero.
+func RanAt(key []byte, r *mvcc.Record) stamp.Time {
+	if _, commits := mvcc.MarkOfCommit(key); commits || !keyspace.Reserved(key) {
+		return 0
+	}
+	switch class := key[len(keyspace.ReservedPrefix):]; {
+	case len(class) < 2 || class[1] >= stamp.MaxRegions:
+	case class[0] == receiptsClass:
+		return r.Version.Time
+	case class[0] == proposalClass:
+		if last := wire.ProposalHead(r.Value); last.Open {
+			return last.Time
+		}
+	}
+	return 0
+}
+
+// inherit takes over from region r, if that has released an epoch or is written off.
 func (d *Decider) inherit(r stamp.Region, epoch uint64, b *batch) bool {
 	found := d.Replica.Read(reservedKey(releaseClass, r))
 	if found == nil {
@@ -107,8 +176,8 @@ func (d *Decider) inherit(r stamp.Region, epoch uint64, b *batch) bool {
 	last, past := wire.ProposalHead(found.Record.Value), found.Past
 	left := legacy{epoch: last.Released, lostAt: last.LostAt}
 	if left.epoch < epoch {
-		region, goneAt := d.Env.Map.Regions[r], d.homes().Resumed[r]
-		if region == nil || !region.WoundDown && goneAt == 0 || !d.Replica.HoldsAll(r) {
+		goneAt, writtenOff := d.homes().WrittenOff(r, d.Env.Map)
+		if !writtenOff || !d.Replica.HoldsAll(r) {
 			return false
 		}
 		last = wire.ProposalHead(d.Replica.Highest(ProposalKeys[r]).Value)

@@ -92,8 +92,8 @@ func (n *core) scopesStatus() ScopesStatus {
 	table := n.env.Scopes
 	status := ScopesStatus{Table: table, Version: table.Current().Version, Durable: table != nil && n.env.ScopesDurable()}
 	for _, s := range n.replicas {
-		at, inUse := s.HaltedAt()
-		if status.HaltedAt = max(status.HaltedAt, at); inUse {
+		at, felt := s.HaltedAt()
+		if status.HaltedAt = max(status.HaltedAt, at); felt {
 			status.Halted = append(status.Halted, s.Shard())
 		}
 	}
@@ -104,8 +104,11 @@ func (n *core) scopesStatus() ScopesStatus {
 	if !n.env.ScopesDurable() {
 		status.Vacancy = replica.Looking
 	}
-	if table.Abandons(n.env.Map) != 0 && n.serving() {
-		status.Left.At = max(n.env.Now, n.env.Era+1)
+	if n.serving() {
+		status.Left.Decisions.Now = n.env.Now
+		if table.Abandons(n.env.Map) != 0 {
+			status.Left.At = max(n.env.Now, n.env.Era+1)
+		}
 	}
 	for _, s := range n.replicas {
 		if !table.Founds(s.Regions()) || s.Regions() == table.Change.Regions {
@@ -113,6 +116,7 @@ func (n *core) scopesStatus() ScopesStatus {
 		}
 		if s.Regions() == table.Regions(table.Change.Prefix) {
 			status.Left.Merge(s.Gate().LeftLoss())
+			status.Left.Decisions.Merge(s.Handover())
 		}
 	}
 	return status

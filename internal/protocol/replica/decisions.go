@@ -158,14 +158,5 @@ func (s *decisions) Patience() stamp.Time {
 
 func (s *decisions) Reply(to topology.NodeID, m *wire.Reply) { s.env.Out.Reply(to, m) }
 
-// HaltedAt returns the time of the loss after which the shard decides nothing until an operator says so, or zero.
-// InUse says that it is known to have had calls to decide.
-func (s *Replica) HaltedAt() (at stamp.Time, inUse bool) {
-	if d := s.decisions.decider; d.Halted() {
-		return d.LostAt(), d.InUse()
-	}
-	return 0, false
-}
-
 // ReceiptBytes returns the memory of the index of decisions' receipts.
 func (s *Replica) ReceiptBytes() int64 { return s.decisions.decider.Bytes() }

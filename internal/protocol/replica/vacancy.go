@@ -42,6 +42,8 @@ type vacancy struct {
 	ended, occupied bool
 	// lapsed is the latest time at which a key of the prefix was written or expired.
 	lapsed stamp.Time
+	// ranAt is the time of the last batch of decisions. A receipt does not tell its key.
+	ranAt stamp.Time
 	// unsaved says that the journal may have values of the prefix that were evicted. No eviction is
 	// journalled, so a replay would bring them back to a shard that no later write reaches.
 	// Saving says that the checkpoint under way began after the pass, and so has none of them.
@@ -131,6 +133,7 @@ func (s *vacancy) seeksOnDisk() bool {
 
 // meetKey takes one record of the pass. One that is stored may have been replaced.
 func (s *vacancy) meetKey(key []byte, r *mvcc.Record, stored bool) {
+	s.ranAt = max(s.ranAt, decider.RanAt(key, r))
 	for _, result := range decider.Unpublished(key, r) {
 		s.meetKey(result.Key, &result.Record, false)
 	}

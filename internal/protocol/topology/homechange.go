@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,31 +20,35 @@ const (
 	RemoveHome HomeVerb = "remove"
 	// VacateRegion gives all that Region decides to other regions.
 	VacateRegion HomeVerb = "vacate"
-	// ResumeHomes records Resumed, and vacates the retired regions that it names.
-	ResumeHomes HomeVerb = "resume"
+	// ResumeHomes records Accepted and GivenUp, and vacates the regions that are given up.
+	ResumeHomes HomeVerb = "accept"
 )
 
 // HomeChange is an operator's request. Making it twice does no more than once.
 type HomeChange struct {
-	Do      HomeVerb     `json:"do"`
-	Prefix  string       `json:"prefix,omitempty"`
-	Region  stamp.Region `json:"region,omitempty"`
-	Resumed stamp.Vector `json:"resumed,omitzero"`
+	Do     HomeVerb     `json:"do"`
+	Prefix string       `json:"prefix,omitempty"`
+	Region stamp.Region `json:"region,omitempty"`
+
+	Accepted stamp.Time   `json:"accepted,omitempty"`
+	GivenUp  stamp.Vector `json:"given_up,omitzero"`
 }
 
 // ProposeHomes returns a table that proposes a change in the cluster m, or s itself if
 // the change has already been made or proposed.
 func (s *Scopes) ProposeHomes(change HomeChange, m *Map) (*Scopes, error) {
 	base := s.LatestHomes()
-	homes := &Homes{Epoch: base.Epoch + 1, List: slices.Clone(base.List), Resumed: base.Resumed}
+	homes := new(*base)
+	homes.Epoch, homes.List = base.Epoch+1, slices.Clone(base.List)
 	switch err := homes.apply(change, s.Of([]byte(change.Prefix)), m); {
 	case err != nil:
 		return nil, err
-	case slices.Equal(homes.List, base.List) && homes.Resumed == base.Resumed:
+	case slices.Equal(homes.List, base.List) && homes.Accepted == base.Accepted && homes.GivenUp == base.GivenUp:
 		return s, nil
 	case s.Changing():
 		return nil, errors.New(m.DescribeChange())
 	}
+	homes.tidy(m)
 	next := s.next()
 	next.NextHomes = homes
 	return next, nil
@@ -69,9 +74,9 @@ func (h *Homes) apply(change HomeChange, set RegionSet, m *Map) error {
 	case VacateRegion:
 		return h.vacate(change.Region, m)
 	case ResumeHomes:
-		return h.resume(change.Resumed, m)
+		return h.resume(change, m)
 	}
-	return fmt.Errorf("this release cannot %q a home", change.Do)
+	return fmt.Errorf("this release cannot %q a home; use the waypoint that the nodes run", change.Do)
 }
 
 func (h *Homes) set(set RegionSet, prefix string, to stamp.Region, m *Map) error {
@@ -81,11 +86,11 @@ func (h *Homes) set(set RegionSet, prefix string, to stamp.Region, m *Map) error
 	if !set.Has(to) {
 		return fmt.Errorf("keys that begin with %q are kept only in %s, so their home must be there", prefix, m.Names(set))
 	}
-	if prefix != "" && h.index(set, prefix) < 0 {
+	if chosen := h.chosen(); prefix != "" && chosen.index(set, prefix) < 0 {
 		if err := CheckPrefix(prefix); err != nil {
 			return err
 		}
-		if len(slices.DeleteFunc(slices.Clone(h.List), func(rule Home) bool { return rule.Prefix == "" })) >= MaxHomes {
+		if len(slices.DeleteFunc(chosen.List, func(rule Home) bool { return rule.Prefix == "" })) >= MaxHomes {
 			return fmt.Errorf("a cluster can have homes for %d prefixes", MaxHomes)
 		}
 	}
@@ -96,38 +101,77 @@ func (h *Homes) set(set RegionSet, prefix string, to stamp.Region, m *Map) error
 // move gives a prefix a rule of its own. It inherits the waits of the rule that it had.
 func (h *Homes) move(set RegionSet, prefix string, to stamp.Region, m *Map) {
 	rule := h.Of(set, prefix, m)
-	if rule.Region != to {
-		rule.Since[rule.Region] = h.Epoch
-	}
-	rule.Prefix, rule.Region = prefix, to
+	rule.Prefix, rule.Follows = prefix, false
+	rule.handTo(to, h.Epoch)
 	h.put(rule)
+	h.follow(m)
 }
 
-// remove hands a rule's waits to the one that takes its keys.
+func (rule *Home) handTo(to stamp.Region, epoch uint64) {
+	if rule.Region != to {
+		rule.Since[rule.Region], rule.Region = epoch, to
+	}
+}
+
+// remove has a rule follow the next shorter one.
 func (h *Homes) remove(set RegionSet, prefix string, m *Map) error {
 	if err := CheckPrefix(prefix); err != nil {
 		return err
 	}
-	i := h.index(set, prefix)
-	if i < 0 {
-		return nil
+	if i := h.index(set, prefix); i >= 0 {
+		h.List[i].Follows = true
+		h.follow(m)
 	}
-	removed := h.List[i]
-	h.List = slices.Delete(h.List, i, i+1)
-	heir := h.Of(set, prefix, m)
-	if removed.Region != heir.Region {
-		removed.Since[removed.Region] = h.Epoch
-	}
-	for r, epoch := range removed.Since {
-		heir.Since[r] = max(heir.Since[r], epoch)
-	}
-	h.put(heir)
 	return nil
+}
+
+// follow gives each rule that follows another the region of that one.
+func (h *Homes) follow(m *Map) {
+	chosen := h.chosen()
+	for i := range h.List {
+		if rule := &h.List[i]; rule.Follows {
+			rule.handTo(chosen.Of(rule.Set, rule.Prefix, m).Region, h.Epoch)
+		}
+	}
+}
+
+// tidy drops the followers that add nothing to the next shorter rule. Beyond maxFollowers, that rule takes
+// on the waits of the oldest. Their releases have long been made, unless a region was lost first.
+func (h *Homes) tidy(m *Map) {
+	surplus := len(h.List) - len(h.chosen().List) - maxFollowers
+	for _, rule := range slices.Clone(h.List) {
+		if !rule.Follows {
+			continue
+		}
+		i := h.index(rule.Set, rule.Prefix)
+		rule, heir := h.List[i], h.Of(rule.Set, rule.Prefix[:len(rule.Prefix)-1], m)
+		if rule.Waits != heir.Waits && (surplus <= 0 || h.mayHalt(&rule.Waits, m)) {
+			continue
+		}
+		h.List, surplus = slices.Delete(h.List, i, i+1), surplus-1
+		if rule.Waits != heir.Waits {
+			heir.FirstID = max(heir.FirstID, rule.FirstID, rule.Halt.At)
+			for r, epoch := range rule.Since {
+				heir.Since[r] = max(heir.Since[r], epoch)
+			}
+			h.put(heir)
+		}
+	}
+}
+
+// mayHalt reports whether the table shows that some waits may last until an operator ends them.
+func (h *Homes) mayHalt(waits *Waits, m *Map) bool {
+	for r, epoch := range waits.Since {
+		if epoch != 0 && h.Unreleasing(stamp.Region(r), m) && m.Regions[r].Gone() {
+			return true
+		}
+	}
+	return h.Awaits(waits.Halt.At)
 }
 
 func (h *Homes) vacate(r stamp.Region, m *Map) error {
 	for _, rule := range h.Rules(m) {
-		if rule.Region != r {
+		if rule.Region != r || rule.Follows {
 			continue
 		}
 		heir, ok := h.heir(rule.Set, r, m)
@@ -150,13 +194,15 @@ func (h *Homes) heir(set RegionSet, r stamp.Region, m *Map) (stamp.Region, bool)
 	return 0, false
 }
 
-func (h *Homes) resume(upTo stamp.Vector, m *Map) error {
-	for r, region := range m.Regions {
-		h.Resumed[r] = max(h.Resumed[r], upTo[r])
-		if region != nil && region.Retired && h.Resumed[r] != 0 {
-			if err := h.vacate(stamp.Region(r), m); err != nil {
-				return err
-			}
+func (h *Homes) resume(word HomeChange, m *Map) error {
+	h.Accepted = max(h.Accepted, word.Accepted)
+	for r, at := range word.GivenUp {
+		if at == 0 || m.Regions[r] == nil || !m.Regions[r].Retired {
+			continue
+		}
+		h.GivenUp[r] = cmp.Or(h.GivenUp[r], at)
+		if err := h.vacate(stamp.Region(r), m); err != nil {
+			return err
 		}
 	}
 	return nil

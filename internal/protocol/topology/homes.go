@@ -8,8 +8,12 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// MaxHomes bounds the rules that have a prefix. Every decided key is compared with each.
-const MaxHomes = 256
+// MaxHomes bounds the rules that operators give to prefixes, and maxFollowers those that only keep
+// Waits. Every decided key is compared with each.
+const (
+	MaxHomes     = 256
+	maxFollowers = 64
+)
 
 // Home is a rule that says which region decides the keys that begin with Prefix, among
 // those that Set holds. The rule with the longest prefix applies.
@@ -17,9 +21,20 @@ type Home struct {
 	Set    RegionSet    `json:"set,omitempty"`
 	Prefix string       `json:"prefix"`
 	Region stamp.Region `json:"region"`
+	// Follows says that no operator has chosen Region, which is that of the next shorter rule.
+	// The rule is there to keep its Waits from that one's other keys.
+	Follows bool `json:"follows,omitempty"`
+	Waits
+}
+
+// Waits is what the past of some keys asks of whichever region decides them.
+type Waits struct {
 	// Since has the Epoch at which each region last gave up any of these keys, or zero.
-	// Region decides none of them until each of the others has released that epoch.
+	// Their home decides none of them until each of the others has released that epoch.
 	Since [stamp.MaxRegions]uint64 `json:"since,omitzero"`
+	// Halt is a loss in the shards of a former scope. Those have the receipts of the calls up to FirstID.
+	Halt    Halt       `json:"halt,omitzero"`
+	FirstID stamp.Time `json:"first_id,omitempty"`
 }
 
 // Homes says where keys are decided. It is immutable once shared, and its zero value
@@ -34,8 +49,11 @@ type Homes struct {
 	// Epoch rises with each change.
 	Epoch uint64 `json:"epoch"`
 	List  []Home `json:"list,omitempty"`
-	// Resumed is the operator's word on losses. A live region decides again after those up
-	// to its time. For a region that is gone, it is when the operator gave up its decisions.
+	// Accepted is the operator's word on every loss up to that time. GivenUp has, for each retired
+	// region, when the operator gave up whatever it had not released.
+	Accepted stamp.Time   `json:"accepted,omitempty"`
+	GivenUp  stamp.Vector `json:"given_up,omitzero"`
+	// Resumed stood for both of those in 2ca5181a, and no longer changes.
 	Resumed stamp.Vector `json:"resumed,omitzero"`
 }
 
@@ -59,6 +77,11 @@ func (h *Homes) Of(set RegionSet, key string, m *Map) Home {
 		return m.firstHome(set)
 	}
 	return *best
+}
+
+// chosen returns the rules that do not follow another.
+func (h *Homes) chosen() *Homes {
+	return &Homes{List: slices.DeleteFunc(slices.Clone(h.List), func(rule Home) bool { return rule.Follows })}
 }
 
 // firstHome is the rule for keys that have no other. A region that has wound down never
@@ -118,7 +141,7 @@ func (s *Scopes) LatestHomes() *Homes {
 // MovingHomes reports whether a change of homes has been proposed, and is not yet in effect.
 func (s *Scopes) MovingHomes() bool { return s != nil && s.NextHomes != nil }
 
-// Applies reports whether any key goes by a rule. A change of scopes can leave one with none.
+// Applies reports whether any key goes by a rule. A set keeps its default when its last scope is removed.
 func (s *Scopes) Applies(rule Home) bool {
 	if rule.Prefix == "" {
 		return slices.Contains(s.InUse(), rule.Set)
@@ -126,19 +149,8 @@ func (s *Scopes) Applies(rule Home) bool {
 	return s.Of([]byte(rule.Prefix)) == rule.Set
 }
 
-// HomeTroubles tells an operator what the homes wait for.
-func (m *Map) HomeTroubles() (troubles []string) {
-	table := m.Scopes.Current()
-	for r, region := range m.Regions {
-		if region.Gone() && table.Homes.Names(stamp.Region(r), m) {
-			troubles = append(troubles, fmt.Sprintf("the keys whose home was %q take no decisions; once their longest hold has ended, run `waypoint home resume`", region.Name))
-		}
-	}
-	if table.MovingHomes() {
-		troubles = append(troubles, "a change of homes is not yet in effect; if its command was interrupted, run it again")
-	}
-	return troubles
-}
+// UnfinishedHomes tells an operator of a change of homes that is proposed.
+const UnfinishedHomes = "a change of homes is not yet in effect; if its command was interrupted, run it again"
 
 // DescribeHome names the keys of a rule, for people.
 func (m *Map) DescribeHome(rule Home) string {

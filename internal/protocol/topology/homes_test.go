@@ -75,14 +75,14 @@ func TestAKeysRuleNamesEveryRegionThatGaveItUp(t *testing.T) {
 func TestAHomeThatIsGoneMovesOnlyWhenResumed(t *testing.T) {
 	m := homely()
 	m.Regions[0].Retired = true
-	if got := m.homeOf("seat").Region; got != 0 || len(m.HomeTroubles()) != 1 {
-		t.Fatalf("the home is %d, with troubles %q", got, m.HomeTroubles())
+	if got := m.homeOf("seat").Region; got != 0 || len(m.Halts()) != 1 {
+		t.Fatalf("the home is %d, with troubles %q", got, m.Halts())
 	}
-	if err := m.change(HomeChange{Do: ResumeHomes, Resumed: stamp.Vector{7}}); err != nil {
+	if err := m.change(m.Resumption(0, 7)); err != nil {
 		t.Fatal(err)
 	}
-	if got := m.homeOf("seat"); got.Region != 1 || got.Since[0] == 0 || m.Scopes.Homes.Resumed[0] != 7 || len(m.HomeTroubles()) > 0 {
-		t.Errorf("the rule is %+v, with troubles %q", got, m.HomeTroubles())
+	if got := m.homeOf("seat"); got.Region != 1 || got.Since[0] == 0 || m.Scopes.Homes.GivenUp[0] != 7 || len(m.Halts()) > 0 {
+		t.Errorf("the rule is %+v, with troubles %q", got, m.Halts())
 	}
 }
 
@@ -113,4 +113,72 @@ func TestBadHomesAreRefused(t *testing.T) {
 		}
 	}
 	refused("cart", 1, "256 prefixes")
+}
+
+func (m *Map) mustChange(t *testing.T, changes ...HomeChange) {
+	t.Helper()
+	for _, c := range changes {
+		if err := m.change(c); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func (m *Map) rescope(t *testing.T, to Scope) {
+	t.Helper()
+	var err error
+	if m.Scopes, err = m.Scopes.Propose(to, m); err != nil {
+		t.Fatal(err)
+	}
+	for m.Scopes.Changing() {
+		m.Scopes = m.Scopes.Advance(m, LeftLoss{})
+	}
+}
+
+func TestAChangeOfScopeKeepsTheHomesThatItsRegionsAllow(t *testing.T) {
+	m := homely()
+	for prefix, r := range map[string]stamp.Region{"u": 2, "us:a": 1, "us:b": 0} {
+		m.mustChange(t, HomeChange{Do: SetHome, Prefix: prefix, Region: r})
+	}
+	m.Scopes, _ = m.Scopes.ProposeHomes(HomeChange{Do: SetHome, Prefix: "us:c", Region: 1}, m) // it is interrupted
+	for _, set := range []RegionSet{0b110, Everywhere} {
+		m.rescope(t, Scope{"us:", set})
+		for key, want := range map[string]stamp.Region{"us:": 2, "us:a": 1, "us:b": 2, "us:c": 1, "uk": 2, "eu:": 1} {
+			if got := m.homeOf(key).Region; got != want {
+				t.Errorf("with the regions %03b, %q is decided in region %d, want %d", set, key, got, want)
+			}
+		}
+	}
+}
+
+func TestRemovedRulesAreBoundedButKeepAHalt(t *testing.T) {
+	m := homely()
+	m.mustChange(t, HomeChange{Do: SetHome, Prefix: "cart:", Region: 2})
+	m.Regions[2].Retired = true
+	m.mustChange(t, HomeChange{Do: RemoveHome, Prefix: "cart:"})
+	for i := range 3 * maxFollowers {
+		prefix := fmt.Sprint(i, ":")
+		m.mustChange(t, HomeChange{Do: SetHome, Prefix: prefix, Region: 1}, HomeChange{Do: RemoveHome, Prefix: prefix})
+	}
+	if n := len(m.Scopes.Homes.List); n > maxFollowers+1 {
+		t.Errorf("%d rules are kept", n)
+	}
+	if cart, first, other := m.homeOf("cart:1"), m.homeOf("0:"), m.homeOf("seat"); cart.Since[2] == 0 || first.Since[1] == 0 || other.Since[2] != 0 {
+		t.Errorf("the rules are %+v, %+v and %+v", cart, first, other)
+	}
+}
+
+func TestAResumeOf2ca5181aCountsOnlyForTheRegionsThatItRetired(t *testing.T) {
+	m, homes := homely(), Homes{Resumed: stamp.Vector{7, 7}}
+	m.Regions[0] = &Region{Retired: true, RetiredByOldRelease: true}
+	m.Regions[1] = &Region{Retired: true}
+	m.Regions[2] = &Region{Retired: true, RetiredByOldRelease: true, WoundDown: true}
+	for r, want := range []bool{true, false, true} {
+		if _, got := homes.WrittenOff(stamp.Region(r), m); got != want {
+			t.Errorf("region %d is written off: %t", r, got)
+		}
+	}
+	if homes.Awaits(7) || !homes.Awaits(8) {
+		t.Errorf("losses are accepted up to %d", homes.AcceptedThrough())
+	}
 }

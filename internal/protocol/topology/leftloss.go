@@ -9,7 +9,7 @@ import (
 
 // LeftLossFormat rises with each new field of LeftLoss. The operator's program gathers those
 // from the nodes, and would drop any that it does not know.
-const LeftLossFormat = 1
+const LeftLossFormat = 2
 
 // LeftLoss says that writes of a prefix may have been lost before its scope changed. Its new
 // shards know nothing of that, and would answer a miss where the old ones answered LOST.
@@ -24,6 +24,8 @@ type LeftLoss struct {
 	Outages [stamp.MaxRegions]stamp.Intervals `json:"outages,omitzero"`
 	// Narrow has, for each region, the losses that At leaves out.
 	Narrow [stamp.MaxRegions]NarrowLoss `json:"narrow,omitzero"`
+	// Decisions is only in reports. The table keeps it in its Homes.
+	Decisions Handover `json:"decisions,omitzero"`
 }
 
 // NarrowLoss is one of writes on which no other depends, so that a token's own times tell
@@ -44,6 +46,7 @@ func (l NarrowLoss) with(more NarrowLoss) NarrowLoss {
 // Merge adds what another record says. It keeps only the latest outages.
 func (l *LeftLoss) Merge(more *LeftLoss) {
 	l.At, l.Gone = max(l.At, more.At), l.Gone|more.Gone
+	l.Decisions.Merge(more.Decisions)
 	for r, times := range more.Outages {
 		all := l.Outages[r].Union(times...)
 		l.Outages[r] = all[max(len(all)-stamp.MaxRecent, 0):]

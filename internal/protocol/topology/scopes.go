@@ -198,7 +198,12 @@ const maxShardsAtOnce = 1 << 15
 // Advance takes the next step of the change in the cluster m. Left is what the shards that
 // the prefix leaves have lost.
 func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
+	if s.MovingHomes() { // every replica has that proposal on its disk
+		return s.CommitHomes()
+	}
 	next, set := s.advanced(), s.Change.Regions
+	decisions := left.Decisions
+	left.Decisions = Handover{}
 	left.Prefix, left.Gone = s.Change.Prefix, s.Abandons(m)
 	if left.Gone != 0 { // one era does for all of their scopes
 		left.At = cmp.Or(s.AbandonedAt(left.Gone), left.At)
@@ -214,6 +219,7 @@ func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 		}
 		return next
 	}
+	next.Homes = next.Homes.rescoped(s.Regions(s.Change.Prefix), s.Change, decisions, m)
 	next.List = slices.DeleteFunc(next.List, func(o Scope) bool { return o.Prefix == s.Change.Prefix })
 	if set != Everywhere {
 		next.List = append(next.List, s.Change)

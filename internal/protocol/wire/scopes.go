@@ -34,17 +34,18 @@ func (m *Scopes) walk(c *codec) {
 	c.scope(&t.Change)
 	lossy := len(t.Losses) > 0
 	hasNarrow := lossy
-	hasHomes, movesHomes := t.Homes.Epoch > 0, t.NextHomes != nil
-	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes)
+	hasHomes, movesHomes := t.Homes.Epoch > 0 || len(t.Homes.List) > 0, t.NextHomes != nil
+	hasHalts := hasHomes || movesHomes
+	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes, &hasHalts)
 	if hasHomes {
-		c.homes(&t.Homes)
-		c.require(t.Homes.Epoch > 0)
+		c.homes(&t.Homes, hasHalts)
+		c.require(t.Homes.Epoch > 0 || len(t.Homes.List) > 0)
 	}
 	if movesHomes {
 		if c.reading {
 			t.NextHomes = new(topology.Homes)
 		}
-		c.homes(t.NextHomes)
+		c.homes(t.NextHomes, hasHalts)
 	}
 	if !lossy {
 		return

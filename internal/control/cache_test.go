@@ -1,0 +1,25 @@
+package control
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+func TestOnlyTheRetirementsInAFileOfTheFirstFormatAreOld(t *testing.T) {
+	c := &cache{dir: t.TempDir()}
+	first := `{"format":1,"state":{"name":"a","version":9223372036854775807,"retired":true,"cluster":7,"shards":1,"index":0}}`
+	if err := os.WriteFile(c.path(0), []byte(first), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	later := &State{Region: topology.Region{Name: "b", Version: retiredVersion, Retired: true}, Cluster: 7, Shards: 1, Index: 1}
+	if err := c.save(states{1: later}); err != nil {
+		t.Fatal(err)
+	}
+	all, err := c.load(slog.Default())
+	if err != nil || !all[0].RetiredByOldRelease || all[1].RetiredByOldRelease {
+		t.Errorf("got %+v and %+v, %v", all[0], all[1], err)
+	}
+}
