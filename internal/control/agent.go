@@ -89,6 +89,8 @@ type Agent struct {
 	votes   net.Listener
 	cache   *cache
 	restart chan struct{}
+	// stopping counts the orders to restart that the node has not refused.
+	stopping atomic.Int32
 	// tunedLimit, unless zero, has replaced the MemoryLimit of cfg.
 	tunedLimit atomic.Int64
 

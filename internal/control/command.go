@@ -23,7 +23,7 @@ const (
 	// DoDrain moves all replicas off Nodes, and DoUndrain lets them have replicas again.
 	DoDrain   Verb = "drain"
 	DoUndrain Verb = "undrain"
-	// DoRestart restarts the first of Nodes, if it is still that Process.
+	// DoRestart restarts the first of Nodes, if it is still that Process and its groups can spare it.
 	DoRestart Verb = "restart"
 	// DoRestartAll restarts at once every node that is still one of Processes. It checks nothing.
 	DoRestartAll Verb = "restart-all"
@@ -183,11 +183,10 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 		if c.Process != a.process {
 			return nil
 		}
-		err := a.checkSuccessor(ctx, false)
-		if err == nil {
-			notify(a.restart)
+		if err := a.checkSuccessor(ctx, false); err != nil {
+			return err
 		}
-		return err
+		return a.restartIfSpared(ctx)
 	case DoInit:
 		if home := a.home(); home != nil {
 			a.permit(home.Version)

@@ -33,6 +33,8 @@ type Report struct {
 
 	plan.Replicas
 	Ready bool `json:"ready,omitempty"`
+	// Stopping says that the node may be about to restart; see restart.go.
+	Stopping bool `json:"stopping,omitempty"`
 
 	// Voter is the node's Raft identity. Sitting says that it is in use, and
 	// CaughtUp that it has applied the Raft group's log.
@@ -71,6 +73,7 @@ func (a *Agent) report(vitals bool) Report {
 		Vetted: a.vetted, Predecessor: a.predecessor, Voter: a.voter, Sitting: a.raftGroup != nil, Leading: a.tenure != nil,
 	}
 	r.ID, r.CaughtUp = a.id, r.Sitting && a.raftGroup.log.last.Load() != nil
+	r.Stopping = a.stopping.Load() > 0
 	v := Vitals{Uptime: time.Since(a.started), Leaderless: time.Since(a.ledAt)}
 	if home := a.states.named(a.cfg.Region); home != nil && v.Leaderless < 2*home.reportEvery() {
 		r.Leader = a.ledBy

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -179,9 +180,21 @@ func (a *Admin) restartTurn(ctx context.Context, turn []*control.Report, progres
 	for _, old := range turn {
 		names = append(names, old.Name)
 	}
-	home := turn[0].Region
+	home, left := turn[0].Region, turn
 	err := a.watch(ctx, home, func(r region) (bool, error) {
 		unsafe := r.safeToStop(names)
+		for unsafe == nil && len(left) > 0 {
+			a.say("%s: restarting %q", progress, names)
+			_, err := a.do(ctx, control.Command{Do: control.DoRestart, Region: home, Nodes: []string{left[0].Name}, Process: left[0].Process})
+			switch {
+			case errors.Is(err, control.ErrNeeded):
+				unsafe = err
+			case err != nil:
+				return false, err
+			default:
+				left = left[1:]
+			}
+		}
 		if unsafe != nil {
 			a.say("%s: waiting to restart %q: %v", progress, names, unsafe)
 		}
@@ -189,12 +202,6 @@ func (a *Admin) restartTurn(ctx context.Context, turn []*control.Report, progres
 	})
 	if err != nil {
 		return err
-	}
-	a.say("%s: restarting %q", progress, names)
-	for _, old := range turn {
-		if _, err := a.do(ctx, control.Command{Do: control.DoRestart, Region: home, Nodes: []string{old.Name}, Process: old.Process}); err != nil {
-			return err
-		}
 	}
 	for _, old := range turn {
 		if err := a.awaitReturn(ctx, old, nil); err != nil {
