@@ -131,7 +131,10 @@ func (d *daemon) checkSuccessor(ctx context.Context, together bool) error {
 	if err := d.checkIdentity(&next); err != nil {
 		return err
 	}
-	if !together && (next.PeerProtocol < link.OldestVersion || next.OldestPeerProtocol > link.Version) {
+	if next.PeerProtocol < link.OldestVersion {
+		return fmt.Errorf("release %s is earlier than this one, and cannot open its data", next.Version)
+	}
+	if !together && next.OldestPeerProtocol > link.Version {
 		return fmt.Errorf("release %s cannot talk to this one; to change to it, give every node that binary, and add --together", next.Version)
 	}
 	d.successorInherits.Store(slab.CanShare && next.MemoryLayout == keep.Layout())

@@ -69,6 +69,8 @@ func TestRestartChecksTheBinaryAndSettings(t *testing.T) {
 		write(binary, text)
 		r.refuses(want, "restart", name)
 	}
+	write(binary, fmt.Sprintf("#!/bin/sh\n%s.old \"$@\" | sed 's/protocol\":[0-9]*/protocol\":1/g'", binary))
+	r.refuses("cannot open its data", "restart", "--together")
 	if after := processes(); fmt.Sprint(after) != fmt.Sprint(before) {
 		t.Fatalf("a refused restart changed the processes from %v to %v", before, after)
 	}

@@ -20,7 +20,8 @@ import (
 //
 //	length (4) | check of the length (4) | batch | chain (8)
 const (
-	format = 1
+	// format rises with each release whose batches the one before cannot replay. Up to 2ca5181a it was 1.
+	format = 2
 
 	manifestName  = "journal.manifest"
 	manifestMagic = "WPJMANIF"
