@@ -24,13 +24,13 @@ func parseExpire(args [][]byte) (keycmd.Lifetime, error) {
 }
 
 // retime gives a key's value a lifetime, and calls then with what it was before. A value
-// over maxValue is left out of that.
-func (c *plainSession) retime(key []byte, life keycmd.Lifetime, maxValue int, then func(*gateway.Result)) error {
+// over maxValue is left out of that. A large one, whose size is known, is read only once it can be written again.
+func (c *plainSession) retime(key []byte, life keycmd.Lifetime, maxValue, size int, then func(*gateway.Result)) error {
 	if life.Left(c.host.Now()) < 0 {
 		return c.readAndDelete(key, maxValue, then)
 	}
 	r := plain(gateway.Expire, key)
-	r.TTL, r.Deadline, r.MaxValue = life.TTL, life.Deadline, maxValue
+	r.TTL, r.Deadline, r.MaxValue, r.Transfer = life.TTL, life.Deadline, maxValue, size
 	if err := checkKeys(r.Keys); err != nil {
 		return err
 	}
@@ -98,5 +98,5 @@ func (c *plainSession) getEx(args [][]byte) error {
 		return err
 	}
 	defer c.release(bytes)
-	return c.retime(args[1], life, 0, func(r *gateway.Result) { c.out = form{style: asGet}.append(c.out, c.version, r) })
+	return c.retime(args[1], life, 0, bytes, func(r *gateway.Result) { c.out = form{style: asGet}.append(c.out, c.version, r) })
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -56,6 +57,9 @@ func (c *plainSession) decideTogether(key []byte, commands [][]byte) (answered b
 			c.out = reply.AppendRESP(c.out, c.version)
 		}
 	})
+	if errors.Is(err, gateway.ErrOOM) || errors.Is(err, gateway.ErrLongReply) {
+		return false
+	}
 	for i := 0; err != nil && i < len(commands); i++ {
 		c.failDecision(commands[i], c.plainWriteFailure(err))
 	}

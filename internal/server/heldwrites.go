@@ -102,7 +102,7 @@ func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 	key := q.changes[0].Key
 	switch {
 	case q.verb == expireVerb:
-		err = c.retime(key, q.life, 1, func(r *gateway.Result) { count = retimed(q.life, r.Found, r.Expires != 0) })
+		err = c.retime(key, q.life, 1, 0, func(r *gateway.Result) { count = retimed(q.life, r.Found, r.Expires != 0) })
 	case q.verb == delVerb:
 		err = c.run(func(r *request) { count += countFound(r.Results) }, deletesOf(keysOf(q.changes))...)
 	case len(q.changes) > 1:

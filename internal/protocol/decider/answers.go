@@ -1,6 +1,8 @@
 package decider
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -62,11 +64,11 @@ func (d *Decider) answer(a *answers) (done bool) {
 	if a.committed = true; !d.Replica.Secure(furthest(a.shown, found.Shown), a.since) {
 		return false
 	}
+	past, now := found.Past, found.Now
 	var replies map[stamp.Version][]byte
 	if a.position == 0 {
-		replies = map[stamp.Version][]byte{}
-		for _, receipt := range wire.DecodeProposal(found.Record.Value).Receipts {
-			replies[receipt.Name] = receipt.Reply
+		if replies, done = d.firstReplies(a.calls, found.Record.Value); !done {
+			return false
 		}
 	}
 	for _, c := range a.calls {
@@ -74,16 +76,37 @@ func (d *Decider) answer(a *answers) (done bool) {
 		if replies != nil {
 			told, known = replies[c.name]
 		}
-		if !known { // the index has confused two IDs
+		if !known { // the index has confused two IDs, or the reply is lost
 			d.refuse(c, wire.TooOld)
 			continue
 		}
 		reply := d.newReply(c, wire.OK)
-		reply.Past, reply.Now = found.Past, found.Now
+		reply.Past, reply.Now = past, now
 		reply.Values = append(reply.Values, wire.Value{Found: len(told) > 0, Bytes: told})
 		d.end(c, reply)
 	}
 	return true
+}
+
+// firstReplies returns what some calls were told, given their batch's receipts. It reports false if that must wait.
+func (d *Decider) firstReplies(calls []*call, receipts []byte) (replies map[stamp.Version][]byte, read bool) {
+	kept, replies := map[stamp.Version][]byte{}, map[stamp.Version][]byte{}
+	for _, receipt := range wire.DecodeProposal(bytes.Clone(receipts)).Receipts {
+		kept[receipt.Name] = receipt.Reply
+	}
+	for _, c := range calls {
+		reply, known := kept[c.name]
+		if isReference(reply) {
+			if reply, read = d.replyOf(reply); !read {
+				return nil, false
+			}
+			reply, known = bytes.Clone(reply), reply != nil
+		}
+		if known {
+			replies[c.name] = reply
+		}
+	}
+	return replies, true
 }
 
 // tickAnswers keeps gateways from giving up on a slow disk, until answerWithin.

@@ -129,6 +129,15 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		d.refuse(c, wire.Full)
 		return
 	}
+	if c.writes {
+		kept, fits := d.keep(c.reply, b)
+		if !fits {
+			d.refuse(c, wire.LongReply)
+			return
+		}
+		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})
+		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
+	}
 	if (changed || cell.unsure) && !cell.hasResult {
 		cell.hasResult, b.changed = true, append(b.changed, cell)
 		b.bytes += framingBytes + len(cell.key) + len(cell.state.Value)
@@ -137,10 +146,6 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		b.bytes += len(next.Value) - len(cell.state.Value)
 		cell.redate(&next, c.date(b))
 		cell.become(next)
-	}
-	if c.writes {
-		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: c.reply})
-		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
 	}
 	b.bytes += framingBytes + len(c.reply)
 	b.Past.Merge(&c.past)

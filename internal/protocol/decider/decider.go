@@ -18,6 +18,7 @@ type Decider struct {
 
 	turn  turn
 	index index
+	kept  keptReplies
 	// queue has the calls that are in no batch, and answers those whose batches are published.
 	queue   []*call
 	answers []answers
@@ -77,7 +78,9 @@ func (d *Decider) Busy() bool {
 }
 
 // Bytes returns about the memory that the Decider holds for long.
-func (d *Decider) Bytes() int64 { return int64(d.index.receipts) * indexedBytes }
+func (d *Decider) Bytes() int64 {
+	return int64(d.index.receipts)*indexedBytes + int64(len(d.turn.shared.references))*referenceBytes
+}
 
 // Step goes as far as it can without another report.
 func (d *Decider) Step() {
@@ -126,6 +129,8 @@ func (d *Decider) Tick() {
 	}
 	d.lookedAt = d.Env.Mono
 	d.index.forget(d.Env.Now-d.Env.Tuning.Grace, d.span())
+	d.kept.forget(d.Env.Now, d.span())
+	d.turn.shared.forgetBefore(d.Env.Now - d.sharedFor())
 	if d.turn.stage == leading && d.turn.ballot.Less(d.Replica.Highest(d.claimKey).Version) {
 		d.endTurn()
 	}

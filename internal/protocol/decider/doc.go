@@ -36,6 +36,7 @@
 //	a result among other writes      place
 //	calls and their answers          call, answers
 //	finding a receipt                index
+//	long replies in receipts         replies
 //	moves of a home, and losses      homes
 //	the reserved keys                keys
 //	timeouts and limits              tunables

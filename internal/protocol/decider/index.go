@@ -118,6 +118,7 @@ func (d *Decider) catchUp(r stamp.Region, last *wire.Succession, held holding) (
 		}
 		receipts := wire.DecodeProposal(record.Value).Receipts
 		d.index.addAll(receipts, name, d.span())
+		d.kept.add(receipts, record.Expires, d.span())
 		budget -= batchCost + len(receipts)
 		if last.Time+d.receiptsLast() < d.Env.Now && held == holdsAll { // so have all the others
 			*through = last.Number - 1

@@ -35,6 +35,8 @@ const (
 	indexAtOnce, batchCost = 16384, 4
 	// indexedBytes is about the memory that the index takes for a receipt.
 	indexedBytes = 28
+	// A reply is long from longReplyBytes on, and it takes about referenceBytes to find one again.
+	longReplyBytes, referenceBytes = 128, 96
 )
 
 // The largest call fits a record, after all that a batch may have before it.

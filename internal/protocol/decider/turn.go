@@ -32,6 +32,7 @@ type turn struct {
 	adopted bool
 	calls   []*call
 	estate  estate
+	shared  sharedReplies
 }
 
 func (d *Decider) claim(highest stamp.Version) {
@@ -102,7 +103,7 @@ func (d *Decider) publish() {
 	for i := range b.Results {
 		d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)
 	}
-	receipts := mvcc.Record{Version: stamp.Version{Time: b.Time}, Expires: b.Time + d.receiptsLast()}
+	receipts := d.receiptsOf(b)
 	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts}, b.Past)
 	if b.Releases {
 		release := mvcc.Record{Version: stamp.Version{Time: b.Time, Rand: b.Number}}
@@ -110,6 +111,9 @@ func (d *Decider) publish() {
 	}
 	if t.adopted {
 		d.index.addAll(b.Receipts, name, d.span())
+	}
+	if b.Number > d.index.through[d.home] {
+		d.kept.add(b.Receipts, receipts.Expires, d.span())
 	}
 	d.index.through[d.home] = max(d.index.through[d.home], b.Number)
 	if len(t.calls) > 0 {

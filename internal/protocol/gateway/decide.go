@@ -31,6 +31,9 @@ type decide struct {
 
 var errNotDecided = fmt.Errorf("%w the key's home is moving, or an atomic write of the key is unfinished; send the call again with the same token and ID", ErrTryAgain)
 
+// ErrLongReply refuses a decision whose reply the home has no room to keep. One with a short reply may still be made.
+var ErrLongReply = fmt.Errorf("%w the long replies of the last minute's decisions have used up their share of memory; nothing was changed", ErrBusy)
+
 // Watched returns the condition that the ith key is as this Op found it. It must be a Get for Outlines.
 func (op *Op) Watched(i int) *wire.Watch {
 	found := &op.Results[i]

@@ -24,11 +24,12 @@ func (c *expire) decideInstead(g *Gateway) {
 	case c.Deadline != 0:
 		change, option = []string{"PEXPIREAT", millis(c.Deadline)}, []string{"PXAT", millis(c.Deadline)}
 	}
-	if c.MaxValue == 0 { // its caller wants the value
-		change = append([]string{"GETEX"}, option...)
+	before := keycmd.Command("PEXPIRETIME")
+	if c.MaxValue == 0 { // its caller wants the value, whose receipts can share one reply if that lacks the old deadline
+		before, change = keycmd.Command("EXISTS"), append([]string{"GETEX"}, option...)
 	}
 	var err error
-	if c.command, err = keycmd.EncodeTransaction(nil, [][]byte{keycmd.Command("PEXPIRETIME"), keycmd.Command(change...)}); err != nil {
+	if c.command, err = keycmd.EncodeTransaction(nil, [][]byte{before, keycmd.Command(change...)}); err != nil {
 		g.finish(c.Op, err)
 		return
 	}
@@ -40,8 +41,10 @@ func (c *expire) decideInstead(g *Gateway) {
 func (c *expire) decided(g *Gateway) {
 	const noKey = -2
 	found := Result{Type: table.DecidedString}
-	if replies := keycmd.Reply(c.Results[0].Value).Value().Elems; len(replies) == 2 && replies[0].Int != noKey {
-		found.Found, found.Expires = true, stamp.Time(max(replies[0].Int, 0))*ms
+	if replies := keycmd.Reply(c.Results[0].Value).Value().Elems; len(replies) == 2 && replies[0].Int != noKey && replies[0].Int != 0 {
+		if found.Found = true; c.MaxValue != 0 {
+			found.Expires = stamp.Time(max(replies[0].Int, 0)) * ms
+		}
 		if found.Value = replies[1].Text; replies[1].Kind == resp.Error {
 			g.finish(c.Op, errors.New(string(found.Value)))
 			return

@@ -103,6 +103,8 @@ const (
 	// values stay on disk. A node that evicts does either only if eviction falls behind.
 	fullShare, arenaShare                 = 80, 84
 	evictingFullShare, evictingArenaShare = 110, 100
+	// The long replies that decisions keep may take repliesShare, or else half of the room that data leaves.
+	repliesShare = 8
 	// From settledShare all values do. Some room is left for deletes and changes of TTL.
 	settledShare = 90
 	// logShare is what logs may take without borrowing, and unsettledShare is for

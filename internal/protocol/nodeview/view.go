@@ -11,8 +11,10 @@ import (
 
 // View is that knowledge.
 type View struct {
-	Self topology.NodeID
-	Map  *topology.Map
+	// RepliesFull says that decisions may keep no more long replies.
+	RepliesFull bool
+	Self        topology.NodeID
+	Map         *topology.Map
 	// Scopes is the newest table that the node has heard of.
 	Scopes *topology.Scopes
 	Tuning Tuning

@@ -160,3 +160,6 @@ func (s *decisions) Reply(to topology.NodeID, m *wire.Reply) { s.env.Out.Reply(t
 
 // ReceiptBytes returns the memory of the index of decisions' receipts.
 func (s *Replica) ReceiptBytes() int64 { return s.decisions.decider.Bytes() }
+
+// ReplyBytes returns how much of the store holds the long replies in those receipts.
+func (s *Replica) ReplyBytes() int64 { return s.decisions.decider.ReplyBytes() }

@@ -78,7 +78,8 @@ type Succession struct {
 	LostAt stamp.Time
 }
 
-// Receipt is the reply to one call. An empty one says that the call's Watch failed.
+// Receipt is the reply to one call. An empty one says that the call's Watch failed,
+// and one that begins with a zero refers to another receipt's.
 type Receipt struct {
 	// Name is the call's ID, mixed with its key.
 	Name  stamp.Version
