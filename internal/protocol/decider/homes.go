@@ -63,14 +63,16 @@ func (d *Decider) InUse() bool {
 }
 
 // LostAt returns the time of that loss, or zero.
-func (d *Decider) LostAt() stamp.Time { return max(d.Replica.LostAt(), d.turn.last.LostAt) }
+func (d *Decider) LostAt() stamp.Time {
+	return max(d.Replica.LostAt(), d.Replica.RestoredAt(), d.turn.last.LostAt)
+}
 
 func (d *Decider) owesRelease(last *wire.Succession) bool {
 	homes, released := d.homes(), last.Released
 	if len(homes.List) == 0 || d.Halted() || homes.Epoch < last.Epoch {
 		return false
 	}
-	if d.LostAt() > last.LostAt {
+	if max(d.Replica.LostAt(), d.turn.last.LostAt) > last.LostAt {
 		released = 0
 	}
 	return homes.Owed(d.Regions, d.home) > released
@@ -85,7 +87,7 @@ func afterLoss(last *wire.Succession, lostAt stamp.Time) wire.Proposal {
 
 func (d *Decider) titleTo(rule *topology.Home, b *batch) title {
 	switch homes := d.homes(); {
-	case homes.Awaits(b.LostAt):
+	case d.Halted():
 		return title{halted: true, awaits: d.home}
 	case homes.Awaits(rule.Halt.At):
 		return title{halted: true, awaits: rule.Halt.Region}

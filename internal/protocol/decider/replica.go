@@ -37,6 +37,9 @@ type Replica interface {
 	SettledThrough() stamp.Time
 	// LostAt returns when the shard last lost writes that may have been this region's decisions, or zero.
 	LostAt() stamp.Time
+	// RestoredAt returns when its group last started from what may be backups, or zero. Those lack
+	// only the latest batches, so the shard goes on from them as it does after a crash.
+	RestoredAt() stamp.Time
 	// LostIn returns when a region's group of the shard is last known to have lost writes, or zero.
 	LostIn(r stamp.Region) stamp.Time
 	// Full reports whether some replica of the shard is short of memory, and Evicts whether one may have evicted a value.

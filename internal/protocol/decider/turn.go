@@ -71,6 +71,7 @@ func (d *Decider) adopt() {
 	if t.lostAt > last.LostAt {
 		last = afterLoss(&last.Succession, t.lostAt)
 	}
+	last.LostAt = max(last.LostAt, d.Replica.RestoredAt())
 	past.Merge(&last.Past)
 	d.Env.Clamp(&past)
 	published := last.Succession

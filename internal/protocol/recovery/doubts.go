@@ -46,6 +46,7 @@ func (d *Doubts) Merge(more *wire.Doubts) {
 	d.Provisional, d.Copied, d.Unasked = d.Provisional || more.Provisional, d.Copied || more.Copied, d.Unasked || more.Unasked
 	d.Unproved, d.Absent = d.Unproved || more.Unproved, cmp.Or(more.Absent, d.Absent)
 	d.Unheard, d.Forsaken = d.Unheard || more.Unheard, d.Forsaken.Union(more.Forsaken...)
+	d.RestoredAt = max(d.RestoredAt, more.RestoredAt)
 }
 
 // NoteCopied says that the journal which was replayed is a copy. The replica remembers
@@ -126,7 +127,8 @@ type Suspect struct {
 
 // EndAudit drops the doubts that the audit was to settle.
 func (g *Gate) EndAudit() {
-	g.Doubts, g.Unsaved = Doubts{Doubts: wire.Doubts{Outages: g.Doubts.Outages, Forsaken: g.Doubts.Forsaken, Unasked: g.Doubts.Unasked}}, true
+	d := &g.Doubts
+	g.Doubts, g.Unsaved = Doubts{Doubts: wire.Doubts{Outages: d.Outages, Forsaken: d.Forsaken, Unasked: d.Unasked, RestoredAt: d.RestoredAt}}, true
 }
 
 // GiveUpAbsent notes that the absent node has lost its place, and so will never be audited.

@@ -7,6 +7,8 @@ import (
 
 func (s *decisions) LostIn(r stamp.Region) stamp.Time { return s.gate.Loss(r).At }
 
+func (s *decisions) RestoredAt() stamp.Time { return s.gate.Doubts.RestoredAt }
+
 // HaltedAt returns the time of the loss after which the shard decides nothing until an operator says so, or zero.
 // Felt says that it is known to have had calls to decide, or that some keys wait for an earlier home's loss.
 func (s *Replica) HaltedAt() (at stamp.Time, felt bool) {
