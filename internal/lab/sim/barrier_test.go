@@ -147,15 +147,41 @@ func TestOnlyACookiesMarkLapsesAndOnlyInAMinutesSilence(t *testing.T) {
 	})
 }
 
-func TestAMarkOfARetiredRegionIsLostAndASyncOfAllSkipsIt(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+func TestAMarkOfARetiredRegionIsLostOnlyIfThatIsGone(t *testing.T) {
+	for name, planned := range map[string]bool{"planned": true, "gone": false} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				w.runFor(second)
+				out, m := w.openStream(w.regions[1][0]), w.regions[0][0]
+				w.set(w.regions[1][0], 0, newSession())
+				if planned {
+					w.retireCleanly()
+					w.runFor(2 * second)
+					w.shows(w.get(m, 0, w.made(w.sync(m, newSession(), out)).session), 0)
+				} else {
+					w.runFor(second)
+					w.retire()
+					w.runFor(2 * second)
+					w.expect(gateway.ErrLost, w.ask(w.sync(m, newSession(), out)))
+				}
+				w.shows(w.get(m, 0, w.made(w.syncAll(m, newSession())).session), 0)
+			})
+		})
+	}
+}
+
+func TestASyncOfAClosedRegionGivesATokenThatOutlastsIt(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, twoShards, func(w *world) {
 		w.runFor(second)
 		out, m := w.openStream(w.regions[1][0]), w.regions[0][0]
 		w.set(w.regions[1][0], 0, newSession())
-		w.retireCleanly()
+		w.edit(1, func(region *topology.Region) { region.Closed = true })
+		w.runFor(second)
+		w.shows(w.get(m, 0, w.made(w.sync(m, newSession(), out)).session), 0)
+		last := w.made(w.syncAll(m, newSession())).session
+		w.retire()
 		w.runFor(2 * second)
-		w.expect(gateway.ErrLost, w.ask(w.sync(m, newSession(), out)))
-		w.shows(w.get(m, 0, w.made(w.syncAll(m, newSession())).session), 0)
+		w.shows(w.get(m, 0, last), 0)
 	})
 }
 

@@ -63,6 +63,10 @@ func (c *barrier) polled(g *Gateway) (covered bool) {
 		g.refuse(c.Op, errNoRegion)
 		return false
 	}
+	if err := g.checkLeavers(c.Op); err != nil {
+		g.refuse(c.Op, err)
+		return false
+	}
 	c.Token.Saw(&c.past, c.now)
 	c.Token.Values = c.Token.Values || g.knowsOfValues()
 	return c.inEra(g)
@@ -118,6 +122,8 @@ func (g *Gateway) regionsOf(m token.Mark) (regions uint8, _ error) {
 		case m.Regions&(1<<r) == 0, m.Cluster == 0 && !live:
 		case g.env.Map.Regions[r] == nil:
 			return 0, errNoRegion
+		case !live && g.leftWhole(r):
+			regions |= 1 << g.home
 		case !live:
 			return 0, lostBecause("its mark names region %s, which was retired", g.regionName(r))
 		case r != g.home && g.listen(r) == nodeview.Unheard:
