@@ -23,3 +23,11 @@ func TestANodesFileAloneGivesCredentials(t *testing.T) {
 		t.Errorf("a user that does not exist gave %v", err)
 	}
 }
+
+func TestKeysMayBeSavedWithAByteOrderMark(t *testing.T) {
+	dir := newRing(t).dir
+	testutil.Must(0, os.WriteFile(filepath.Join(dir, NodeFile), append([]byte("\uFEFF"), testutil.Must(readNodeFile(dir))...), 0o600))
+	if _, err := readKeys(dir); err != nil {
+		t.Error(err)
+	}
+}

@@ -170,7 +170,7 @@ func readDerived(dir, name string) ([]byte, error) {
 }
 
 func readNodeFile(dir string) ([]byte, error) {
-	text, err := os.ReadFile(filepath.Join(dir, NodeFile))
+	text, err := textfile.Read(filepath.Join(dir, NodeFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf(`%s has no %s; make the cluster's keys once with "waypoint keys DIR", and copy them to every node`, dir, NodeFile)
 	}
