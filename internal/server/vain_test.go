@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
@@ -68,13 +69,23 @@ func TestABatchForADeadGroupIsRefusedWithoutTheNode(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	c := r.dial()
+	// Calls are refused at once only while the node's trials wait. A batch that follows
+	// the last one's refusal is the next trial, so it takes a second connection to meet that.
+	c, trials := r.dial(), r.dial()
+	var known host.Screen
 	hosttest.Eventually(t, "the group is known to be out", func() bool {
+		trials.Send(readBatch)
+		defer awaitBatch(trials)
+		known = host.Screen{}
+		for looks := 0; looks < 100 && known == (host.Screen{}); looks++ {
+			time.Sleep(time.Millisecond)
+			known = h.Host.Screen()
+		}
 		c.Send(readBatch)
 		awaitBatch(c)
-		h.screen.Store(new(h.Host.Screen()))
-		return h.Screen() != host.Screen{} && r.vain.lapsesAt.Load() > 0
+		return known != host.Screen{} && r.vain.lapsesAt.Load() > 0
 	})
+	h.screen.Store(&known)
 	c = r.dial()
 	r.vain.lapsesAt.Store(math.MaxInt64)
 	submitted, refusals := h.calls.Load(), h.Status().Counters.Refusals
