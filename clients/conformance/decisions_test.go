@@ -114,7 +114,7 @@ func TestEveryFakeDecidesAsAClusterDoes(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(drivers)) {
 		t.Run(name, func(t *testing.T) {
 			fake := []string{"fake"}
-			s := &stage{T: t, driver: drivers[name](t), token: token.New, loaded: new(sync.Map), east: fake, west: fake}
+			s := &stage{T: t, driver: drivers[name](t), token: token.New, east: fake, west: fake}
 			everyTypedCall(s)
 			redeliveredDecision(s)
 			// A session that has dropped its token reads nothing of that, but gets no second hold.
@@ -136,16 +136,12 @@ func racingDecisions(s *stage) {
 		})
 	}
 	all.Wait()
-	// Those who got an answer are judged first, so that another's refusal hides no wrong one.
 	answered := slices.DeleteFunc(slices.Clone(results), func(got []string) bool { return strings.Contains(fmt.Sprint(got), "!") })
 	counts := map[string]bool{}
 	for _, got := range answered {
 		if counts[got[1]] = true; got[0] != answered[0][0] || got[2] != got[0] {
 			s.Fatalf("the buyers disagree on who holds the seat: %q", results)
 		}
-	}
-	if len(counts) == len(answered) && len(answered) < buyers {
-		s.spoil("a buyer was refused: %q", results)
 	}
 	if len(counts) != buyers || !counts[strconv.Itoa(buyers)] {
 		s.Errorf("the counts are not 1 to %d: %q", buyers, results)

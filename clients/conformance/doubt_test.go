@@ -42,40 +42,33 @@ func refusalsAfterACopy(s *stage) {
 
 // The first copy is slow, and the second is refused before it is answered.
 func refusalBesideACopy(s *stage) {
-	for _, c := range []struct {
-		first   string
-		answers []string // the second is right too, if the machine stalls
-	}{{"", []string{"ok", "!TRYAGAIN"}}, {"NOPERM", []string{"!NOPERM", "!TRYAGAIN"}}} {
-		seen := false
-		for try := 0; try < 5 && !seen; try++ {
-			var copies atomic.Int32
-			var first atomic.Bool
-			refused := make(chan struct{}, 64)
-			cache := s.listen(&relay{server: s.east[0], admit: func(words []string) bool {
-				if words[0] == "WP.SET" && copies.Add(1) == 1 {
-					select {
-					case <-refused:
-					case <-s.Context().Done():
-					}
-					time.Sleep(20 * time.Millisecond)
-					first.Store(true)
+	// After so long a client stops waiting for the first, as it may have to if the machine stalls.
+	const copyPatience = 500 * time.Millisecond
+	for refusesFirst, want := range map[bool]string{false: "ok", true: "!NOPERM"} {
+		var copies atomic.Int32
+		var first atomic.Bool
+		refused := make(chan struct{}, 64)
+		cache := s.listen(&relay{server: s.steadyEast[0], admit: func(words []string) bool {
+			if words[0] == "WP.SET" && copies.Add(1) == 1 {
+				select {
+				case <-refused:
+				case <-s.Context().Done():
 				}
-				return true
-			}, meddle: func(words []string, pass func() []byte) []byte {
-				if words[0] != "WP.SET" || first.Swap(false) && c.first == "" {
-					return pass()
-				}
-				refused <- struct{}{}
-				return resp.AppendError(nil, "NOPERM as the story has it")
-			}})
-			_, got, _ := s.post("/run", []string{"new"}, encode(cache, s.set("k", "v")))
-			if !slices.Contains(c.answers, got) {
-				s.Fatalf("got %q, want %q", got, c.answers[0])
+				time.Sleep(20 * time.Millisecond)
+				first.Store(true)
 			}
-			seen = got == c.answers[0]
-		}
-		if !seen {
-			s.spoil("it never got %q", c.answers[0])
+			return true
+		}, meddle: func(words []string, pass func() []byte) []byte {
+			if words[0] != "WP.SET" || first.Swap(false) && !refusesFirst {
+				return pass()
+			}
+			refused <- struct{}{}
+			return resp.AppendError(nil, "NOPERM as the story has it")
+		}})
+		began := time.Now()
+		_, got, _ := s.post("/run", []string{"new"}, encode(cache, s.set("k", "v")))
+		if took := time.Since(began); got != want && (got != "!TRYAGAIN" || took < copyPatience) {
+			s.Errorf("got %q after %v, want %q", got, took, want)
 		}
 	}
 }

@@ -27,23 +27,31 @@ func silentConnection(s *stage) {
 }
 
 // The first copy of a read is answered long after its connection seemed silent, and no other ever is.
+// A stall only lowers the number of copies that come within a fixed time of the read's start.
 func lateAnswer(s *stage) {
-	var reads atomic.Int32
-	cache := s.relayWith(s.east[0], func(words []string) bool {
+	const late = 400 * time.Millisecond
+	var reads, prompt atomic.Int32
+	var began atomic.Pointer[time.Time]
+	cache := s.relayWith(s.steadyEast[0], func(words []string) bool {
 		if words[0] != "WP.GET" {
 			return true
 		}
+		if time.Since(*began.Load()) < late {
+			prompt.Add(1)
+		}
 		first := reads.Add(1) == 1
 		if first {
-			time.Sleep(400 * time.Millisecond)
+			time.Sleep(late)
 		} else {
 			<-s.Context().Done()
 		}
 		return first
 	})
-	s.want("ok v", cache, s.set("k", "v"), s.get("k"))
-	if n := reads.Load(); n > 12 {
-		s.spoil("the read was sent %d times", n)
+	s.want("ok", cache, s.set("k", "v"))
+	began.Store(new(time.Now()))
+	s.want("v", cache, s.get("k"))
+	if n := prompt.Load(); n > 12 {
+		s.Errorf("the read was sent %d times", n)
 	}
 }
 
@@ -80,22 +88,29 @@ func callGoesAbroad(s *stage) {
 	// A write in the west would leave no region with the session's whole past.
 	s.want("ok ok 455,12A", cache, s.set("fare", "455"), s.set("seat", "12A"), s.mget("fare", "seat"))
 	crossed := s.token
-	s.token = "new"
-	staysHome := func(who string) {
-		const reads = 10
+	// A stall rightly sends reads abroad for a while, so they are spread over some seconds.
+	staysHome := func(who, token string, before func()) {
+		const rounds, reads = 12, 2
 		abroad.Store(0)
-		s.want(strings.TrimSpace(strings.Repeat("nil ", reads)), cache, slices.Repeat([]step{s.get("local")}, reads)...)
-		if n := abroad.Load(); n > reads/2 { // on a busy machine, silence may send a copy there
-			s.spoil("%d of %d reads of %s went to another region", n, reads, who)
+		for range rounds {
+			time.Sleep(200 * time.Millisecond)
+			before()
+			s.token = token
+			s.want("nil nil", cache, slices.Repeat([]step{s.get("local")}, reads)...)
+		}
+		if n := abroad.Load(); n > rounds*reads/2 {
+			s.Errorf("%d of %d reads of %s went to another region", n, rounds*reads, who)
 		}
 	}
-	staysHome("a local session")
+	staysHome("a local session", "new", func() {
+		s.token = crossed
+		s.want("455", cache, s.get("fare"))
+	})
 	s.cluster.Fault("heal")
 	s.token = crossed
 	s.want("455", s.west, s.get("fare"))
 	time.Sleep(time.Second) // for so long its reads keep to the detour
-	s.token = crossed
-	staysHome("the session that crossed")
+	staysHome("the session that crossed", crossed, func() {})
 }
 
 // The client starts while both servers of its own region are down, and a far one answers.

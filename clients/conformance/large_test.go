@@ -36,7 +36,7 @@ func slowLink(s *stage) {
 	cache := append(s.relayWith(s.east[0], slow), s.relayWith(s.east[0], slow)...)
 	s.want("ok", cache, s.spreadLarge(writes))
 	if copies.Load() > 2*writes {
-		s.spoil("%d writes were sent %d times", writes, copies.Load())
+		s.Errorf("%d writes were sent %d times", writes, copies.Load())
 	}
 }
 

@@ -3,6 +3,7 @@
 package conformance
 
 import (
+	"strconv"
 	"sync/atomic"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/overload"
@@ -12,7 +13,7 @@ import (
 // One busy server fails no session, and a busy region is not asked again and again.
 func turnedAwayTwice(s *stage) {
 	var refusals atomic.Int64
-	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+	cache, tries := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
 		if words[0] == "WP.GET" && refusals.Add(-1) >= 0 {
 			return resp.AppendError(nil, "BUSY "+overload.Reason)
 		}
@@ -23,10 +24,13 @@ func turnedAwayTwice(s *stage) {
 	s.want("v", cache, s.get("k"))
 	const reads, plenty = 40, 1000
 	refusals.Store(plenty)
-	for range reads {
-		s.want("!TURNEDAWAY", cache, s.get("k"))
+	sent := 0
+	for i := range reads {
+		key := strconv.Itoa(i)
+		s.want("!TURNEDAWAY", cache, s.get(key))
+		sent += tries("WP.GET", key)
 	}
-	if sent := plenty - refusals.Load(); sent > reads*5/2 { // a busy machine makes the client send some copies
-		s.spoil("%d reads were sent %d times, want twice each", reads, sent)
+	if sent > reads*5/2 {
+		s.Errorf("%d reads were sent %d times, want twice each", reads, sent)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // page reads keys through. Its database returns "value revision" or "" for each key of a query.
@@ -22,9 +21,6 @@ func (s *stage) page(database func(from string, keys []string) []string, keys ..
 		body, _ := io.ReadAll(r.Body)
 		asked, short := strings.Fields(string(body)), strings.Fields(strings.ReplaceAll(string(body), s.key(""), ""))
 		for i, row := range database(r.URL.Path[1:], short) {
-			if r.URL.Path == "/primary" {
-				s.fromPrimary(row)
-			}
 			if row != "" {
 				fmt.Fprintln(w, asked[i], row)
 			}
@@ -55,7 +51,6 @@ func (s *stage) pageReader() func(values, asked string, cache []string, keys ...
 			got = append(got, <-queries)
 		}
 		if strings.Join(got, " ") != asked {
-			s.requireNoFallback()
 			s.Fatalf("the queries were %q, not %q", got, asked)
 		}
 	}
@@ -77,7 +72,6 @@ func pageOfRows(s *stage) {
 
 	one, other := "x@"+s.key("one"), "y@"+s.key("other")
 	want("primary,primary,any", "primary:x@one,y@other", s.east, one, other, "a")
-	s.requireNoFallback()
 	s.want("set", counted, s.get("set"))
 	commands.Store(0)
 	want("primary,primary,any,primary", "", counted, one, other, "c", "changed")
@@ -102,12 +96,10 @@ func pageIsShared(s *stage) {
 	for i := range 50 {
 		keys = append(keys, strconv.Itoa(i))
 	}
-	var loads atomic.Int32
+	lease := s.keepLease()
 	read := s.page(func(_ string, keys []string) []string {
-		loads.Add(1)
-		time.Sleep(100 * time.Millisecond)
+		lease.load()
 		return slices.Repeat([]string{"row 1"}, len(keys))
 	}, keys...)
-	s.want("nil", s.east, s.get("0"))
-	s.crowd("row"+strings.Repeat(",row", len(keys)-1), read, &loads)
+	lease.crowd("row"+strings.Repeat(",row", len(keys)-1), read)
 }

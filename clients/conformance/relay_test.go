@@ -3,11 +3,14 @@
 package conformance
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -26,6 +29,15 @@ type relay struct {
 	// host is where it listens, if not on 127.0.0.1, and region is the servers that its map names.
 	host   string
 	region []string
+	// steady takes the place of meddle. It sends a command again for as long as the server gives TRYAGAIN.
+	steady bool
+	// carried, if set, counts how often each connection has carried each command.
+	carried map[carriage]int
+}
+
+type carriage struct {
+	conn    net.Conn
+	command string
 }
 
 // relayTo returns the addresses of a client that reaches server only through meddle.
@@ -69,10 +81,14 @@ func (r *relay) serve(conn net.Conn) {
 		if r.admit != nil && !r.admit(words) {
 			return
 		}
-		reply := r.answer(words, func() []byte {
+		reply := r.answer(conn, words, func() (reply []byte) {
 			_, _ = server.Write(resp.AppendCommand(nil, words...))
 			value, _ := replies.Read()
-			return appendValue(nil, value)
+			if value.Kind == resp.Simple && bytes.HasPrefix(value.Text, []byte("WAITED ")) { // it precedes the reply
+				reply = appendValue(reply, value)
+				value, _ = replies.Read()
+			}
+			return appendValue(reply, value)
 		})
 		if reply == nil {
 			return
@@ -81,16 +97,40 @@ func (r *relay) serve(conn net.Conn) {
 	}
 }
 
-func (r *relay) answer(words []string, pass func() []byte) []byte {
+func (r *relay) answer(conn net.Conn, words []string, pass func() []byte) []byte {
 	switch words[0] {
 	case "CLUSTER":
 		return r.slots()
 	case "PING", "CLIENT", "WP.UNORDERED", "WP.WAITS", "WP.READY":
 		return pass()
 	}
+	for ; r.steady; time.Sleep(time.Millisecond) {
+		if reply := pass(); !bytes.Contains(reply, []byte("-TRYAGAIN ")) {
+			return reply
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.carried != nil {
+		r.carried[carriage{conn, strings.Join(words, " ")}]++
+	}
 	return r.meddle(words, pass)
+}
+
+// counting is relayTo, and also tells how often the client has tried a command on a key. A stall of
+// the machine makes a client send copies, but on other connections, so those are left out.
+func (s *stage) counting(server string, meddle func(words []string, pass func() []byte) []byte) (cache []string, tries func(name, key string) int) {
+	r := &relay{server: server, meddle: meddle, carried: map[carriage]int{}}
+	return s.listen(r), func(name, key string) (most int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for c, times := range r.carried {
+			if strings.HasPrefix(c.command, name+" "+s.key(key)+" ") {
+				most = max(most, times)
+			}
+		}
+		return most
+	}
 }
 
 func (r *relay) slots() []byte {

@@ -3,20 +3,17 @@
 package conformance
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -26,9 +23,6 @@ import (
 // row reads a key whose copies in the database are these, each as "value revision".
 func (s *stage) row(key, group, standby, primary string) step {
 	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/primary" {
-			s.fromPrimary(primary)
-		}
 		_, _ = io.WriteString(w, map[string]string{"/any": standby, "/primary": primary}[r.URL.Path])
 	}))
 	return step{Op: "row", Key: s.key(key), Group: group, URL: url, TTLMs: 60_000}
@@ -87,80 +81,6 @@ func setInAGroup(s *stage) {
 	}
 	// A fill with no group is no Set.
 	s.want("alone grouped", s.east, s.row("moved", "", "alone 1", "alone 1"), s.row("moved", group, "grouped 1", "grouped 1"))
-}
-
-func loadIsShared(s *stage) {
-	var loads atomic.Int32
-	load := s.load("k", func() string { loads.Add(1); time.Sleep(100 * time.Millisecond); return "row" })
-	s.want("nil", s.east, s.get("k"))
-	s.crowd("row", load, &loads)
-}
-
-// crowd makes one read in many sessions at once, which must share its loads.
-func (s *stage) crowd(result string, read step, loads *atomic.Int32) {
-	var callers sync.WaitGroup
-	got := make([]string, 20)
-	for i := range got {
-		callers.Go(func() { _, got[i], _ = s.post("/run", []string{"new"}, s.encode(s.east, read)) })
-	}
-	callers.Wait()
-	for _, body := range got {
-		if body != result {
-			s.mismatch(body, result)
-		}
-	}
-	if loads.Load() > 3 { // each replica may grant a lease, if another is slow to answer
-		s.spoil("there were %d loads", loads.Load())
-	}
-}
-
-func slowLoader(s *stage) {
-	var loads atomic.Int32
-	load := s.load("k", func() string { loads.Add(1); time.Sleep(1700 * time.Millisecond); return "row" })
-	load.TTLMs = 1500
-	s.crowd("row", load, &loads)
-}
-
-// The relay keeps the lease for its first holder, so no stall can end it. The load lasts until its
-// holder has renewed the lease, and another caller has asked for it, after 6 s.
-func verySlowLoader(s *stage) {
-	var holder string
-	var began time.Time
-	var late sync.Map
-	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
-		if words[0] != "WP.LOAD" || len(words) < 5 {
-			return pass()
-		}
-		if holder == "" {
-			holder, began = words[4], time.Now()
-		}
-		late.Store(words[3], time.Since(began) > 6*time.Second)
-		if reply := pass(); words[4] == holder || bytes.Contains(reply, []byte("\r\nrow\r\n")) {
-			return reply
-		}
-		return append(resp.AppendBulk(resp.AppendArray(nil, 3), words[2]), "$-1\r\n$-1\r\n"...)
-	})
-	waited, wait := make(chan string, 1), s.encode(cache, s.load("k", func() string { return "loaded twice" }))
-	load := s.load("k", func() string {
-		go func() { _, got, _ := s.post("/run", []string{token.New}, wait); waited <- got }()
-		for _, verb := range []string{"RENEW", "LEASE"} {
-			testutil.Eventually(s.T, "a late "+verb+" comes", func() bool { is, _ := late.Load(verb); return is == true || len(waited) > 0 })
-		}
-		return "row"
-	})
-	s.want("row", cache, load)
-	if got := <-waited; got != "row" {
-		s.spoil("the caller that waited got %q", got)
-	}
-}
-
-func impatientCaller(s *stage) {
-	impatient := s.load("k", func() string { return "loaded twice" })
-	impatient.WaitMs = 100
-	s.want("!TRYAGAIN", s.east, s.load("k", func() string {
-		_, got, _ := s.post("/run", []string{token.New}, s.encode(s.east, impatient))
-		return got
-	}))
 }
 
 func unjudgedRow(s *stage) {
@@ -391,9 +311,7 @@ func deleteBehindACut(s *stage) {
 	defer s.cluster.Fault("heal")
 	s.want("ok ok", s.east, step{Op: "del", Key: s.key("tax"), Revision: 2}, step{Op: "del", Key: s.key("fare"), Revision: 2})
 	read := s.row("fare", "", "400 1", "455 2")
-	s.requireNoFallback()
-	s.want("455", s.west, read)
-	s.fallbacks = s.countFallbacks() // that call had to
+	s.want("455", []string{s.cluster.Node("us-west-2").Addr}, read) // it must hear the refusal
 	if got := inNewSession(s.get("fare")); got != "400" {
 		s.Errorf("a session that crosses no cut got %s", got)
 	}
@@ -434,6 +352,6 @@ func mergeBeforeAFallback(s *stage) {
 	})
 	s.want("455", down, s.row("fare", "", "400 1", "455 2"))
 	if merges.Load() > 8 { // two are usual, and a call's whole timeout has room for twelve
-		s.spoil("the merge was tried %d times before the turn to the database", merges.Load())
+		s.Errorf("the merge was tried %d times before the turn to the database", merges.Load())
 	}
 }

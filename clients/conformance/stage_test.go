@@ -8,9 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -23,11 +21,14 @@ func TestEveryClientPassesEveryStory(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(drivers)) {
 		t.Run(name, func(t *testing.T) {
 			driver := drivers[name](t)
+			east, west := cluster.Node("us-east-2").Addr, cluster.Node("us-west-2").Addr
+			steady := func(server string) []string { return (&stage{T: t}).listen(&relay{server: server, steady: true}) }
+			steadyEast, steadyWest := steady(east), steady(west)
 			for _, story := range stories {
 				t.Run(story.name, func(t *testing.T) {
 					story.tell(&stage{
-						T: t, cluster: cluster, second: second, driver: driver, token: "new", loaded: new(sync.Map),
-						east: []string{cluster.Node("us-east-2").Addr}, west: []string{cluster.Node("us-west-2").Addr},
+						T: t, cluster: cluster, second: second, driver: driver, token: "new",
+						east: []string{east}, west: []string{west}, steadyEast: steadyEast, steadyWest: steadyWest,
 					})
 				})
 			}
@@ -45,13 +46,11 @@ type stage struct {
 	east, west []string
 	token      string
 	// The rest is for stalls_test.go. Kind goes before the addresses of the story's clients.
-	kind, fallbacks []string
-	retellings      int
-	loaded          *sync.Map // the values that the primary has given since the last steps began
+	kind, steadyEast, steadyWest []string
 }
 
 // key returns a key that no other story uses.
-func (s *stage) key(name string) string { return s.Name() + strconv.Itoa(s.retellings) + ":" + name }
+func (s *stage) key(name string) string { return s.Name() + ":" + name }
 
 func (s *stage) get(key string) step        { return step{Op: "get", Key: s.key(key)} }
 func (s *stage) del(key string) step        { return step{Op: "del", Key: s.key(key)} }
@@ -81,13 +80,9 @@ func (s *stage) encode(cache []string, steps ...step) string {
 // want runs steps in the task's session, and requires these results.
 func (s *stage) want(results string, cache []string, steps ...step) {
 	s.Helper()
-	s.loaded.Clear()
 	status, body, token := s.post("/run", []string{s.token}, s.encode(cache, steps...))
-	if status != http.StatusOK {
+	if status != http.StatusOK || body != results {
 		s.Fatalf("got %d %.300q, want %.300q", status, body, results)
-	}
-	if body != results {
-		s.mismatch(body, results)
 	}
 	s.token = token
 }

@@ -33,7 +33,7 @@ var stories = []struct {
 	{"a cache that cannot judge a row leaves it to the primary", patiently(unjudgedRow)},
 	{"every copy of a message's header counts", copiedHeader},
 	{"a write succeeds although the merge after it fails", failedMerge},
-	{"a merge does not put off the turn to the database", despiteStalls(mergeBeforeAFallback)},
+	{"a merge does not put off the turn to the database", mergeBeforeAFallback},
 	{"loads that race in two regions take no session back", patiently(racingLoads)},
 	{"a racing load replaces a SetRow, and no other write", patiently(writeRacesLoad)},
 	{"a write of a lower revision takes no session back", patiently(writeComesLate)},
@@ -57,10 +57,10 @@ var stories = []struct {
 	{"a load of over 5 s is shared", patiently(verySlowLoader)},
 	{"a caller waits for another's load only until its own deadline", patiently(impatientCaller)},
 	{"a user that may only read gets the row", patiently(readOnlyUser)},
-	{"conditions, counters, hashes and sets follow the token", despiteStalls(everyTypedCall)},
-	{"racing decisions give one hold, and lose no increment", despiteStalls(racingDecisions)},
-	{"a resent decision happens once", despiteStalls(resentDecision)},
-	{"a redelivered message's decision gets its first reply", despiteStalls(redeliveredDecision)},
+	{"conditions, counters, hashes and sets follow the token", everyTypedCall},
+	{"racing decisions give one hold, and lose no increment", racingDecisions},
+	{"a resent decision happens once", resentDecision},
+	{"a redelivered message's decision gets its first reply", redeliveredDecision},
 	{"a decision keeps no row past its group, and no fallback hides one", patiently(decisionOnARow)},
 	{"a task uses two clusters through one header", twoClusters},
 	{"the token of another cluster is refused", wrongCluster},
@@ -88,7 +88,7 @@ var stories = []struct {
 	{"a streamed request covers its late calls", streamedRequestIsSent},
 	{"a service sees a caller's writes at each line of its request", streamedRequestIsReceived},
 	{"a streamed page arrives whole, and its browser sees its writes", streamedPage},
-	{"a slow or refused sync sends no call to the database", despiteStalls(syncBeforeARow)},
+	{"a slow or refused sync sends no call to the database", syncBeforeARow},
 	{"cookies may be for a whole domain", cookieDomain},
 	{"a task with no token sees every write after a sync", webhook},
 	{"a proxy's name is sent back", senderComesBack},
@@ -100,22 +100,22 @@ var stories = []struct {
 	{"an atomic write from a slow clock lives", atomicFromSlowClock},
 	{"a TTL may be shorter than a round trip", briefTTL},
 	{"a new ID is dated after the pause before it", renewalAfterPauses},
-	{"a slow reading of the clock is not trusted", despiteStalls(slowClock)},
-	{"refusals are retried or reported", despiteStalls(refusals)},
+	{"a slow reading of the clock is not trusted", slowClock},
+	{"refusals are retried or reported", refusals},
 	{"an error denies a write only if no copy can have landed", refusalsAfterACopy},
-	{"a refused write waits for its other copy", despiteStalls(refusalBesideACopy)},
+	{"a refused write waits for its other copy", refusalBesideACopy},
 	{"a write that may have landed before a suspension takes no new ID", unseenSuspension},
-	{"a session that is turned away is retried once", despiteStalls(turnedAwayTwice)},
+	{"a session that is turned away is retried once", turnedAwayTwice},
 	{"a reply of the wrong shape is not taken", misshapenReplies},
 	{"a paused server is left", pausedServer},
 	{"a silent connection is left", silentConnection},
-	{"copies of large writes do not choke a slow link", despiteStalls(slowLink)},
+	{"copies of large writes do not choke a slow link", slowLink},
 	{"large writes leave a silent server", largeWritesLeave},
-	{"large writes leave a silent server for a busy one", despiteStalls(largeWritesLeaveForABusyServer)},
-	{"a slow server is left, and taken back", despiteStalls(slowServer)},
-	{"a call on its way gets its answer", despiteStalls(lateAnswer)},
+	{"large writes leave a silent server for a busy one", largeWritesLeaveForABusyServer},
+	{"a slow server is left, and taken back", slowServer},
+	{"a call on its way gets its answer", lateAnswer},
 	{"a server with no room for a connection is left", fullServer},
-	{"a call that its region cannot serve goes to one that can", despiteStalls(callGoesAbroad)},
+	{"a call that its region cannot serve goes to one that can", callGoesAbroad},
 	{"a client that starts on a far server comes home", startAbroad},
 	{"a server on another machine is the first fallback", otherMachineFirst},
 	{"a far machine does not pass a neighbour that is listed before it", neighbourBeforeFarMachine},
@@ -146,7 +146,7 @@ func wideFanOut(s *stage) {
 }
 
 func (s *stage) load(key string, loader func() string) step {
-	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, s.fromPrimary(loader())) }))
+	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, loader()) }))
 	return step{Op: "load", Key: s.key(key), URL: url, TTLMs: 60_000}
 }
 
@@ -353,8 +353,8 @@ func slowClock(s *stage) {
 		return reply
 	})
 	s.want("ok", cache, s.del("k"))
-	if age := time.Duration(wrongAge.Load()); age != 0 { // its next readings may have been slow too
-		s.spoil("the write's ID was %v old", age)
+	if age := time.Duration(wrongAge.Load()); age != 0 {
+		s.Errorf("the write's ID was %v old", age)
 	}
 }
 
@@ -367,7 +367,8 @@ func refusals(s *stage) {
 		{"BADTOKEN", "!BADTOKEN"},
 	} {
 		replies, first := strings.Fields(c.replies), []string(nil)
-		cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		final := len(replies) == 1
+		cache, tries := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
 			if words[0] != "WP.SET" {
 				return pass()
 			}
@@ -386,6 +387,9 @@ func refusals(s *stage) {
 			return reply
 		})
 		s.want(c.want, cache, s.set("k", "v"))
+		if final && tries("WP.SET", "k") != 1 {
+			s.Errorf("a write that got %s was tried %d times", c.replies, tries("WP.SET", "k"))
+		}
 	}
 }
 
