@@ -230,3 +230,75 @@ func TestDecisionsThatTimedOutInACutUndoNoLaterWrite(t *testing.T) {
 		w.expectSeat("later")
 	})
 }
+
+// across has two regions make their calls in a cut, and then heals it.
+func (w *world) across(calls func(home, far *machine)) {
+	w.runFor(100 * ms)
+	w.part(w.regions[0], w.regions[1], 400*ms)
+	calls(w.regions[0][0], w.regions[1][0])
+}
+
+func TestDecisionsOutlastAMessageThatCrossesThem(t *testing.T) {
+	forBlindWrites(t, []int{3, 3}, asItIs, func(w *world, write gateway.Op) {
+		w.across(func(home, far *machine) {
+			message := w.stampAt(home)
+			w.expectReply(home, sentAfter(w.seatDecision("SET", "held", "NX"), message), "OK")
+			w.insist(far, asStep(write, message, 0))
+		})
+		for end := w.now + 600*ms; w.now < end; {
+			w.expectReply(w.regions[0][1], w.seatDecision("SET", "again", "NX"), "")
+		}
+		w.expectSeat("held")
+	})
+}
+
+func TestDecisionsAreMendedWithNoFurtherCall(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			message := w.stampAt(far)
+			w.insist(far, asStep(blindWrites["a delete"], message, 0))
+			w.expectReply(home, w.seatDecision("INCR"), "1")
+			w.crashFor(w.deciders()[0], second)
+		})
+		w.runFor(second)
+		w.awaitReady()
+		w.expectSeat("1")
+	})
+}
+
+func TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			w.insist(far, w.seatOp(gateway.Del, nil))
+			w.runFor(ms)
+			w.insist(far, asStep(blindWrites["a set"], w.stampAt(far), 0))
+		})
+		for w.runFor(300 * ms); w.attempt(w.regions[0][0], w.seatDecision("INCR")).Results[0].Value[0] == ':'; {
+		}
+		w.expectSeat("blind")
+	})
+}
+
+func TestDecisionsTakeOnAChangeOfTTLThatTheyMissed(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("5")))
+		w.across(func(home, far *machine) {
+			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 2 * second})
+			w.expectReply(home, w.seatDecision("INCR"), "6")
+		})
+		w.expectSeat("6")
+		w.runFor(second)
+		w.expectSeat("")
+	})
+}
+
+func TestDecisionsKeepADeadlineOfTheirOwn(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("free")))
+		w.across(func(home, far *machine) {
+			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 500 * ms})
+			w.expectReply(home, w.seatDecision("SET", "held", "XX", "EX", "100"), "OK")
+		})
+		w.expectSeat("held")
+	})
+}

@@ -22,6 +22,17 @@ type batch struct {
 	full bool
 }
 
+// framingBytes is about what a receipt or a result takes besides its strings.
+const framingBytes = 32
+
+// addResult has the batch write a cell's key.
+func (b *batch) addResult(c *cell) {
+	if !c.hasResult {
+		c.hasResult, b.changed = true, append(b.changed, c)
+		b.bytes += framingBytes + len(c.key) + len(c.state.Value)
+	}
+}
+
 // evaluate returns the batch that follows the last, with all the calls that are ready.
 func (d *Decider) evaluate() *batch {
 	b := &batch{Proposal: wire.Proposal{Succession: d.turn.last.Succession}}
@@ -39,6 +50,9 @@ func (d *Decider) evaluate() *batch {
 	d.queue = slices.DeleteFunc(d.queue, func(c *call) bool {
 		return d.hasRoom(b, c) && d.consider(c, b)
 	})
+	if d.mending {
+		d.mendCrossings(b)
+	}
 	slices.SortFunc(b.changed, func(x, y *cell) int { return bytes.Compare(x.key, y.key) })
 	for _, changed := range b.changed {
 		b.Results = append(b.Results, changed.datedResult())
@@ -48,7 +62,7 @@ func (d *Decider) evaluate() *batch {
 	if b.Releases = d.owesRelease(&b.Succession); b.Releases {
 		b.Released = epoch
 	}
-	if b.Open = len(b.calls) > 0 || b.Releases; b.Open {
+	if b.Open = len(b.calls)+len(b.Results) > 0 || b.Releases; b.Open {
 		b.Number++
 		b.Oldest = max(b.Oldest, cmp.Or(d.index.oldest[d.home], b.Number))
 		b.Past.Merge(&d.turn.estate.past)
@@ -117,8 +131,6 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 
 // run adds a call to the batch, unless there is no room for its result.
 func (d *Decider) run(c *call, cell *cell, b *batch) {
-	// framingBytes is about what a receipt or a result takes besides its strings.
-	const framingBytes = 32
 	next, changed := cell.state, false
 	if c.reply = c.reply[:0]; c.Watch == nil || d.holds(c.Watch, cell, b) {
 		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
@@ -138,9 +150,8 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})
 		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
 	}
-	if (changed || cell.unsure) && !cell.hasResult {
-		cell.hasResult, b.changed = true, append(b.changed, cell)
-		b.bytes += framingBytes + len(cell.key) + len(cell.state.Value)
+	if changed || cell.unsure {
+		b.addResult(cell)
 	}
 	if changed {
 		b.bytes += len(next.Value) - len(cell.state.Value)

@@ -15,7 +15,8 @@ import (
 type cell struct {
 	key   []byte
 	state keycmd.State
-	// base is the record that the batch found, without its value. Past and now are what its reader takes on.
+	// base is the record that the batch found, without its value. That of a row keeps its kind and history.
+	// Past and now are what its reader takes on.
 	base    mvcc.Record
 	retimed stamp.Version
 	past    stamp.Vector
@@ -49,11 +50,18 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	base, live, marks := found.Record, found.Found, found.Marks
 	if own := d.turn.unstored(key); own != nil && mvcc.Beats(own, &base) {
 		base, live = *own, true
+	} else if undoes(&base, own) {
+		return nil // until the store has both, and the replica has judged their crossing
 	}
 	for len(marks) > 0 && !base.Version.Less(marks[0].Version) {
 		marks = marks[1:]
 	}
-	c := &cell{key: bytes.Clone(key), retimed: mvcc.RetimedBy(&base), past: found.Past, now: found.Now, marked: len(marks) > 0}
+	c := &cell{key: bytes.Clone(key), past: found.Past, now: found.Now, marked: len(marks) > 0}
+	c.version = mvcc.VersionAfter(&base, max(d.lift(&base, marks, b), lostAt+1))
+	undone := d.undone(key, &base, lostAt)
+	if undone != nil {
+		base, live = *undone, true
+	}
 	if live && mvcc.Live(&base, b.Time) {
 		c.state = keycmd.State{Found: true, Type: TypeOf(base.Type), Value: bytes.Clone(base.Value), Deadline: base.Expires}
 		c.row = base.Flags&mvcc.Filled != 0 || mvcc.IsHint(&base)
@@ -61,8 +69,18 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 		c.unsure = !mvcc.Blank(base.Version) || d.Replica.Evicts()
 	}
 
-	c.version, c.dates = mvcc.VersionAfter(&base, max(d.lift(&base, marks, b), lostAt+1)), mvcc.DatesOf(&base)
-	c.base = mvcc.Record{Version: base.Version, Expires: base.Expires}
+	c.base, c.retimed, c.dates = mvcc.Record{Version: base.Version, Expires: base.Expires}, mvcc.RetimedBy(&base), mvcc.DatesOf(&base)
+	if c.row {
+		c.base.Flags, c.base.Type, c.base.History = base.Flags, base.Type, bytes.Clone(base.History)
+	}
+	if !c.state.Found {
+		c.dates.Source = stamp.Version{}
+	}
+	if d.retimeCell(c, &base, b) || undone != nil {
+		c.changed = true
+		b.addResult(c)
+		b.Past.Merge(&c.past)
+	}
 
 	b.work += len(base.Value)
 	d.turn.estate.shown = furthest(d.turn.estate.shown, found.Shown)

@@ -34,6 +34,9 @@ type Decider struct {
 	seenAt, lookedAt stamp.Time
 	// owing says that the shard has work for which no call waits.
 	owing bool
+	// crossings are by key, and mending says that some are this replica's to mend now; see crossing.go.
+	crossings map[string]*crossing
+	mending   bool
 	// asked says that a call has come.
 	asked bool
 
@@ -57,7 +60,10 @@ type Config struct {
 // New returns a Decider that has no claim.
 func New(cfg Config) *Decider {
 	home := cfg.Env.Self.Region()
-	return &Decider{Config: cfg, home: home, claimKey: reservedKey(claimClass, home), proposalKey: ProposalKeys[home], cells: map[string]*cell{}}
+	return &Decider{
+		Config: cfg, home: home, claimKey: reservedKey(claimClass, home), proposalKey: ProposalKeys[home],
+		crossings: map[string]*crossing{}, cells: map[string]*cell{},
+	}
 }
 
 // Stop sends the calls in hand elsewhere, and forgets everything.
@@ -74,7 +80,7 @@ func (d *Decider) Stop() {
 
 // Busy reports whether a peer's report could give Answer or Step something to do.
 func (d *Decider) Busy() bool {
-	return d.calls > 0 || d.owing || d.turn.stage == claiming || d.turn.stage == proposing
+	return d.calls > 0 || d.owing || d.mending || d.turn.stage == claiming || d.turn.stage == proposing
 }
 
 // Bytes returns about the memory that the Decider holds for long.
@@ -94,7 +100,7 @@ func (d *Decider) Step() {
 	if t.stage == idle {
 		d.follow()
 		d.queue = slices.DeleteFunc(d.queue, d.repeats)
-		if (len(d.queue) > 0 || d.owing) && !d.awaitsRival(claim) {
+		if (len(d.queue) > 0 || d.owing || d.mending) && !d.awaitsRival(claim) {
 			d.claim(claim)
 		}
 		return
@@ -124,6 +130,7 @@ func (d *Decider) Tick() {
 		d.tickAnswers()
 		d.queue = slices.DeleteFunc(d.queue, func(c *call) bool { return d.lapsed(c, d.Env.Now) })
 	}
+	d.mending = d.HasCrossings() && d.tendCrossings()
 	if d.Env.Mono-d.lookedAt < lookEvery && d.Env.Mono-d.seenAt > finishAfter {
 		return
 	}

@@ -44,6 +44,9 @@ func (c *cell) redate(next *keycmd.State, date stamp.Version) {
 	if c.state.Found && next.Found && len(next.Value) == len(old) && (len(old) == 0 || &next.Value[0] == &old[0]) {
 		last = &c.dates.Retimed
 	}
+	if !next.Found || next.Deadline != c.state.Deadline {
+		c.dates.Source = stamp.Version{}
+	}
 	if last.Less(date) {
 		*last = date
 	}

@@ -168,6 +168,9 @@ func (c *atomic) end(g *Gateway, err error) error {
 
 func (c *atomic) send(g *Gateway) {
 	a, version := c.atomicWrite, c.version
+	if c.FixedVersion {
+		a.markOfMessage()
+	}
 	a.shortenTTLs(c.ttlSpent(version))
 	c.writeBytes = len(a.commit)
 	for i := range a.changes {

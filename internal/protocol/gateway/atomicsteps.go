@@ -20,6 +20,13 @@ type atomicWrite struct {
 	packedCommit []byte
 }
 
+func (a *atomicWrite) markOfMessage() {
+	for i := range a.changes {
+		a.changes[i].OfMessage = true
+	}
+	a.commit = wire.EncodeChanges(a.changes)
+}
+
 // shortenTTLs takes off what has passed by the write's version, from which a commit record's
 // TTLs count. A value that has ended reads as a miss, and is no reason to refuse the others.
 func (a *atomicWrite) shortenTTLs(spent stamp.Time) {
@@ -32,7 +39,7 @@ func (a *atomicWrite) shortenTTLs(spent stamp.Time) {
 		case ch.TTL > spent:
 			ch.TTL -= spent
 		default:
-			*ch = Change{Key: ch.Key, Delete: true}
+			*ch = Change{Key: ch.Key, Delete: true, OfMessage: ch.OfMessage}
 		}
 	}
 	a.commit = wire.EncodeChanges(a.changes)

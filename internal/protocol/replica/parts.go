@@ -48,10 +48,13 @@ type acksUses struct {
 
 type intakeUses struct {
 	*holdings
-	leases   *leases
-	versions *versions
-	history  *history
-	journal  *journal
+	leases    *leases
+	versions  *versions
+	history   *history
+	journal   *journal
+	decisions interface {
+		noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry)
+	}
 }
 
 type repairUses struct {
@@ -323,7 +326,7 @@ func (s *Replica) joinParts() {
 	s.exposure.exposureUses = exposureUses{holdings: h, neighbours: &s.neighbours}
 	s.acks.acksUses = acksUses{holdings: h, neighbours: &s.neighbours, journal: &s.journal, exposure: &s.exposure}
 	s.intake.intakeUses = intakeUses{
-		holdings: h, leases: &s.leases, versions: &s.versions, history: &s.history, journal: &s.journal,
+		holdings: h, leases: &s.leases, versions: &s.versions, history: &s.history, journal: &s.journal, decisions: &s.decisions,
 	}
 	s.repair.repairUses = repairUses{holdings: h, neighbours: &s.neighbours}
 	s.streams.streamsUses = streamsUses{

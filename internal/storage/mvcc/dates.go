@@ -10,26 +10,37 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 type Dates struct {
 	// Made is that of the last change of the value, and Retimed that of the last change of its TTL alone.
 	Made, Retimed stamp.Version
+	// Source is the version of the ordinary value whose deadline the result still has, or zero.
+	Source stamp.Version
 }
 
 // SetDates gives them to a new result.
 func SetDates(result *Record, d Dates) {
-	if len(result.History) == 0 {
-		result.History = []byte{itemRevision, 0} // as that of any new write begins
+	result.History = d.appendTo(newHistory(result))
+}
+
+// newHistory returns that of a new write, in a form that takes further items.
+func newHistory(write *Record) []byte {
+	if len(write.History) == 0 {
+		return []byte{itemRevision, 0}
 	}
-	result.History = d.appendTo(result.History)
+	return write.History
 }
 
 // DatesOf returns what a result inherits from the record that it has read.
 func DatesOf(r *Record) Dates {
 	h := historyOf(r)
-	switch {
-	case h.dates != Dates{}:
+	if h.dates != (Dates{}) {
 		return h.dates
-	case r.Flags&Filled != 0:
-		return Dates{Made: h.miss.Version, Retimed: h.retiming.id}
 	}
-	return Dates{Made: r.Version, Retimed: h.retiming.id}
+	d := Dates{Made: r.Version, Retimed: h.retiming.id}
+	if r.Flags&Filled != 0 {
+		d.Made = h.miss.Version
+	}
+	if !Decided(r) && r.Flags&Dead == 0 {
+		d.Source = r.Version
+	}
+	return d
 }
 
 // DateOf returns when a decided record counts as made, and zero for any other.
@@ -45,7 +56,9 @@ func Outdates(r *Record, version stamp.Version) bool {
 	return r.Version.Less(version) && version.Less(DateOf(r))
 }
 
-func (d *Dates) fields() [2]*stamp.Version { return [...]*stamp.Version{&d.Made, &d.Retimed} }
+func (d *Dates) fields() [3]*stamp.Version {
+	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source}
+}
 
 // Stored dates are an itemDates, a byte with a bit for each that is not zero, and then those.
 func (d *Dates) appendTo(dst []byte) []byte {

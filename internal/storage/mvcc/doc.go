@@ -13,7 +13,7 @@
 //   - A read: store, lookup, changes. Spill and archived look on disk.
 //   - Unsettled entries: chain, chains, queue, newcomers, walk, stuck. Put and early settle them.
 //   - Reads from other processes: shared and ring write, and reader reads.
-//   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps. Changes of TTL: retime. Decisions: decided.
+//   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps, message. Changes of TTL: retime. Decisions: decided, dates.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
 //   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.
 //   - Speed and limits: warm, tunables.

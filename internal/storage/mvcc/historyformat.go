@@ -66,9 +66,11 @@ const (
 	itemAimAtAbsence = itemAimAtFill + 1
 	// itemDates is followed by a result's Dates. Its number is zero.
 	itemDates = itemAimAtAbsence + 1
+	// itemOfMessage stands alone. Its number is zero.
+	itemOfMessage = itemDates + 1
 
 	labelBits = 7
-	_         = uint(1<<labelBits - 1 - itemDates)
+	_         = uint(1<<labelBits - 1 - itemOfMessage)
 	// maxTime keeps an item within a varint.
 	maxTime = 1<<56 - 1
 )
@@ -118,6 +120,8 @@ func (h *history) read(r *Record) {
 			data = h.aims.read(label, last, data)
 		case label == itemDates:
 			data = h.dates.read(data)
+		case label == itemOfMessage:
+			h.ofMessage = true
 		case label == itemEvicted:
 			h.evicted = last
 		case label == itemUnrevised:
@@ -222,6 +226,9 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	w.aims(&h.aims)
 	w.touch(h.touch)
 	w.data = h.dates.appendTo(w.data)
+	if h.ofMessage {
+		w.number(itemOfMessage, 0)
+	}
 	if h.evicted != 0 {
 		w.time(itemEvicted, h.evicted)
 	}

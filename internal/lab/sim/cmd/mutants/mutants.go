@@ -46,6 +46,8 @@ var mutants = []mutant{
 
 	{"freshVersion", place, "lift := b.Since - grace + 1", "lift := b.Time"},
 	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},
+	{"noCrossings", "protocol/replica/crossing.go", "s.phase != wire.Active {", "s.phase == wire.Active {"},
+	{"reviveOverWrite", "protocol/replica/crossing.go", "!s.store.WrittenBetween(hash, key, result.Version, &write)", "true"},
 	{"noDates", place, "if last.Less(date) {", "if false {"},
 	{"noReport", inOrder, "case !unsure || !s.current:", "case true || unsure:"},
 	{"takeOutdated", inOrder, "if backdated && s.current {", "if false {"},

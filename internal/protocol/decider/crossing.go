@@ -1,0 +1,154 @@
+package decider
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A write and a result cross if each is made before the other has arrived. The higher version then
+// wins, which is wrong in two cases. A message's write must lose to a later decision. And a change of TTL
+// has the version of the value that the decision read, but must not be lost. No order of versions can
+// put that right, so the home does: it writes the result again, above the message or with that deadline.
+//
+// Each of its replicas notes a crossing as the second of the two arrives. Decisions allow for it
+// from then on, and a batch mends it even if no call comes.
+
+// crossing is what a replica has noted of one key.
+type crossing struct {
+	// result, unless nil, is the latest that a message's write has replaced.
+	result *mvcc.Record
+	// retiming is the latest change of the TTL of a result's source.
+	retiming retiming
+	// dueAt is when it was first found that a batch could mend it, or zero.
+	dueAt stamp.Time
+}
+
+type retiming struct {
+	source, id stamp.Version
+	expires    stamp.Time
+	past       stamp.Vector
+}
+
+// missedBy reports whether a record is a result that still has the deadline from before the change.
+func (t *retiming) missedBy(r *mvcc.Record) bool {
+	if t.source.Time == 0 || !mvcc.Decided(r) {
+		return false
+	}
+	dates := mvcc.DatesOf(r)
+	return dates.Source == t.source && dates.Retimed.Less(t.id)
+}
+
+// undoes reports whether a record is a message's write, and has replaced a later result.
+func undoes(r, result *mvcc.Record) bool {
+	return result != nil && mvcc.OfMessage(r) && mvcc.Outdates(result, r.Version)
+}
+
+// HasCrossings reports whether any are noted.
+func (d *Decider) HasCrossings() bool { return len(d.crossings) > 0 }
+
+func (d *Decider) crossingOf(key []byte) *crossing {
+	if d.crossings[string(key)] == nil {
+		d.crossings[string(key)] = new(crossing)
+	}
+	return d.crossings[string(key)]
+}
+
+// CrossedByMessage notes a result that a message's write has replaced, though it is later. It keeps nothing of its arguments.
+func (d *Decider) CrossedByMessage(key []byte, result *mvcc.Record) {
+	if x := d.crossingOf(key); x.result == nil || x.result.Version.Less(result.Version) {
+		x.result = new(*result)
+		x.result.Value, x.result.History = bytes.Clone(result.Value), bytes.Clone(result.History)
+	}
+}
+
+// Replaced takes the version of an ordinary write. That is right to replace a result, which must then not come back.
+func (d *Decider) Replaced(key []byte, version stamp.Version) {
+	if x := d.crossings[string(key)]; x != nil && x.result != nil && x.result.Version.Less(version) {
+		x.result = nil
+	}
+}
+
+// CrossedByRetiming notes a change of TTL, with the past of its readers, if a result has missed it.
+func (d *Decider) CrossedByRetiming(key []byte, result, change *mvcc.Record, past stamp.Vector) {
+	t := retiming{source: change.Version, id: mvcc.RetimedBy(change), expires: change.Expires, past: past}
+	if !t.missedBy(result) {
+		return
+	}
+	if x := d.crossingOf(key); x.retiming.source != t.source || x.retiming.id.Less(t.id) {
+		x.retiming = t
+	}
+}
+
+// tendCrossings forgets those that no longer matter, and reports whether this replica is to mend any now.
+func (d *Decider) tendCrossings() (due bool) {
+	for _, name := range slices.Sorted(maps.Keys(d.crossings)) {
+		key, x := []byte(name), d.crossings[name]
+		ready, pending := d.judgeCrossing(key, x)
+		switch {
+		case !ready && !pending, d.Halted(), d.Env.Scopes.HomeOf(key, d.Env.Map).Region != d.home:
+			delete(d.crossings, name)
+		case !ready:
+			x.dueAt = 0
+		case x.dueAt == 0:
+			x.dueAt, due = d.Env.Mono, due || d.turn.stage != idle
+		default:
+			due = due || d.turn.stage != idle || d.Env.Mono-x.dueAt > finishAfter
+		}
+	}
+	return due
+}
+
+// judgeCrossing reports whether a batch would mend it, and whether one might once the write is shown.
+func (d *Decider) judgeCrossing(key []byte, x *crossing) (ready, pending bool) {
+	top := d.Replica.Highest(key)
+	hidden := x.result != nil && x.result.Version.Less(top.Version)
+	retimes := x.retiming.missedBy(&top) && mvcc.Live(&top, d.Replica.Clock())
+	found := d.Replica.Read(key)
+	if found == nil {
+		return false, true
+	}
+	shown := &found.Record
+	ready = undoes(shown, x.result) || x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
+	return ready, retimes || hidden && !x.result.Version.Less(shown.Version)
+}
+
+// mendCrossings gives the batch a result for each that is due, as far as it has room.
+func (d *Decider) mendCrossings(b *batch) {
+	for _, name := range slices.Sorted(maps.Keys(d.crossings)) {
+		key, scopes := []byte(name), d.Env.Scopes
+		rule := scopes.HomeOf(key, d.Env.Map)
+		if d.crossings[name].dueAt == 0 || b.bytes >= batchBytes || b.work >= batchWork || rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) {
+			continue
+		}
+		if title := d.titleTo(&rule, b); title.clear {
+			d.cellOf(key, b, title.lostAt)
+		}
+	}
+}
+
+// undone returns the result that a key's record has wrongly replaced, or nil.
+func (d *Decider) undone(key []byte, r *mvcc.Record, lostAt stamp.Time) *mvcc.Record {
+	if x := d.crossings[string(key)]; x != nil && undoes(r, x.result) && x.result.Version.Time > lostAt {
+		return x.result
+	}
+	return nil
+}
+
+// retimeCell reports whether it has given a new cell a deadline that its record had missed.
+func (d *Decider) retimeCell(c *cell, base *mvcc.Record, b *batch) bool {
+	x := d.crossings[string(c.key)]
+	if x == nil || !c.state.Found || !x.retiming.missedBy(base) || !d.Replica.Arrived(&x.retiming.past) {
+		return false
+	}
+	t := &x.retiming
+	c.past.Merge(&t.past)
+	if c.state.Deadline, c.dates.Retimed = t.expires, t.id; t.expires != 0 && t.expires <= b.Time {
+		c.state, c.dates.Source = keycmd.State{}, stamp.Version{}
+	}
+	return true
+}
