@@ -42,7 +42,8 @@ type callerSession struct {
 	token   token.Token
 	lengths oracle.Lengths
 	// calls has, for each mixed key, a bit for each call in its past.
-	calls [maxMixedKeys]uint64
+	// Sent has one for each message's write whose sending is.
+	calls, sent [maxMixedKeys]uint64
 }
 
 func (s *callerSession) merge(o *callerSession) {
@@ -50,6 +51,7 @@ func (s *callerSession) merge(o *callerSession) {
 	s.lengths.Merge(o.lengths)
 	for k := range s.calls {
 		s.calls[k] |= o.calls[k]
+		s.sent[k] |= o.sent[k]
 	}
 }
 
@@ -60,6 +62,8 @@ type errand struct {
 	// judge takes each copy that succeeds, and refused each other that is answered.
 	judge   func(op *gateway.Op)
 	refused func(op *gateway.Op)
+	// answeredIn is the region of the copy that is being judged.
+	answeredIn int
 }
 
 func (w *world) planDecisions() {
@@ -284,7 +288,9 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 				w.logf("op%d refused: %v", number, op.Err)
 				w.judgeRefusedErrand(e, &op, m, began)
 			} else {
+				op.Results = append(op.Results, gateway.Result{})[:max(len(op.Results), 1)] // a stamp has none
 				w.logf("op%d got %q, token %s", number, op.Results[0].Value, w.describeToken(&op.Token))
+				e.answeredIn = m.region
 				e.judge(&op)
 				if w.percent(1) {
 					w.hit(m)
@@ -294,6 +300,9 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 		})
 	}
 	w.after(delay, func() {
+		if m.node != nil && op.ID.Time == 0 && op.ArrivedBy == 0 && op.Kind != gateway.Fill && op.Kind != gateway.Get {
+			op.ArrivedBy = m.mono()
+		}
 		m.whenRunning(func() {
 			if began = w.now; final || !w.healed {
 				w.logf("op%d at %v: %s of %s, plain %t, id %d, token %s", number, m, e.what, op.Keys, op.Plain, max(op.ID.Time-epoch, 0), w.describeToken(&op.Token))

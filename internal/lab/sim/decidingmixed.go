@@ -27,7 +27,7 @@ type mixedKey struct {
 	index int
 	name  []byte
 	// The shares of its calls, in percent.
-	blind, atomic, fills, retimes, watches, ttls int
+	blind, messages, atomic, fills, retimes, watches, ttls int
 
 	oracle.KeyHistory
 	notes []mixedCall
@@ -40,13 +40,19 @@ type mixedKey struct {
 type mixedCall struct {
 	words  []string
 	region int
+	// stamp is set in a message's write, and sent has a bit for each such write whose sending it follows.
+	stamp stamp.Time
+	sent  uint64
+	// atHome has one for each blind write that the key's first home had acknowledged when it began.
+	atHome     uint64
+	madeAtHome bool
 }
 
 func (w *world) newMixedKey(index int, name []byte) *mixedKey {
 	some := func(share int) int { return pick(w.dice, 0, share) }
 	return &mixedKey{
 		index: index, name: name, blind: pick(w.dice, 0, 10, 30), atomic: some(50), fills: some(20), retimes: some(15),
-		watches: some(15), ttls: some(60), lastValue: "0",
+		messages: some(25), watches: some(15), ttls: some(60), lastValue: "0",
 	}
 }
 
@@ -62,6 +68,8 @@ func (c *caller) useMixed(k *mixedKey) bool {
 	switch {
 	case w.percent(k.blind):
 		c.writeBlind(k)
+	case w.percent(k.messages):
+		c.sendMixed(k)
 	case w.percent(k.fills):
 		c.fillMixed(k)
 	case w.percent(k.retimes):
@@ -89,8 +97,12 @@ func millis(t stamp.Time) string { return strconv.FormatInt(int64(t/ms), 10) }
 // begin tells the oracle of a call. Decisions follow those that were answered, and plain calls all that their region has.
 func (k *mixedKey) begin(c *caller, way oracle.Way, plain bool, words ...string) *oracle.Call {
 	call := &oracle.Call{Way: way, Command: keycmd.Command(words...), After: c.calls[k.index], Since: c.token.Now, Until: stamp.Never}
+	note := mixedCall{words: words, region: c.at.region, sent: c.sent[k.index]}
 	for i, earlier := range k.Calls {
 		decided := earlier.Way == oracle.Decided
+		if earlier.Certain && earlier.Way == oracle.Blind && k.notes[i].madeAtHome {
+			note.atHome |= 1 << i
+		}
 		if earlier.Certain && (decided && way == oracle.Decided || plain && (len(c.w.nodes) == 1 || !decided && k.notes[i].region == c.at.region)) {
 			call.After |= 1 << i
 		}
@@ -98,7 +110,7 @@ func (k *mixedKey) begin(c *caller, way oracle.Way, plain bool, words ...string)
 	if way == oracle.Filled || way == oracle.Retimed {
 		call.After = 0
 	}
-	k.Calls, k.notes = append(k.Calls, call), append(k.notes, mixedCall{words: words, region: c.at.region})
+	k.Calls, k.notes = append(k.Calls, call), append(k.notes, note)
 	if c.w.tuning.Has(nodeview.OverlookCuts) { // a plain read may then miss what its region has acknowledged
 		k.notes[len(k.notes)-1].region = elsewhere
 	}
@@ -175,9 +187,16 @@ func (w *world) noteReply(e *errand, call *oracle.Call, reply []byte) {
 }
 
 func (c *caller) writeBlind(k *mixedKey) {
-	w := c.w
-	e := &errand{op: gateway.Op{Kind: gateway.Del, Keys: [][]byte{k.name}}}
+	e := new(errand)
 	c.identify(&e.op)
+	c.beginBlind(k, e)
+	c.finish(k, e)
+}
+
+// beginBlind makes a set, a delete or an atomic write of an errand that has its ID.
+func (c *caller) beginBlind(k *mixedKey, e *errand) {
+	w, number := c.w, len(k.Calls)
+	e.op.Kind, e.op.Keys = gateway.Del, [][]byte{k.name}
 	words := []string{"DEL"}
 	if w.percent(60) {
 		words = []string{"SET", k.newValue()}
@@ -195,10 +214,10 @@ func (c *caller) writeBlind(k *mixedKey) {
 	}
 	call, made := k.begin(c, oracle.Blind, e.op.Plain, words...), cmp.Or(e.op.ID.Time, w.now+w.offset)
 	e.judge = func(*gateway.Op) {
+		k.notes[number].madeAtHome = k.notes[number].madeAtHome || e.answeredIn == 0
 		// One that commits as its ID lapses may lose to a decision that missed it.
 		call.Certain = call.Certain || w.moment().Clock+w.tuning.Heartbeat < made+w.tuning.Grace
 	}
-	c.finish(k, e)
 }
 
 func (c *caller) fillMixed(k *mixedKey) {
@@ -243,12 +262,18 @@ func (c *caller) retimeMixed(k *mixedKey) {
 
 func (w *world) judgeMixed(k *mixedKey) {
 	k.Evicting = w.evict
+	w.orderMessages(k)
+	for i, c := range k.Calls {
+		if c.Way == oracle.Decided && !w.homesMoved() && !w.tuning.Has(nodeview.OverlookCuts) {
+			c.After |= k.notes[i].atHome
+		}
+	}
 	switch err := k.Linearize(); {
 	case errors.Is(err, oracle.ErrTooHard):
 		w.count("histories too hard to linearize")
 	case err != nil:
 		for i, c := range k.Calls {
-			w.logf("call %d %v: way %d, certain %t, reply %q, after %b", i, k.notes[i].words, c.Way, c.Certain, c.Reply, c.After)
+			w.logf("call %d %v: way %d, certain %t, reply %q, after %b, outdates %b", i, k.notes[i].words, c.Way, c.Certain, c.Reply, c.After, c.Outdates)
 		}
 		w.failf("%v: %s", err, k.name)
 	default:

@@ -30,7 +30,7 @@ func TestSchedulesWithDecisions(t *testing.T) {
 	}
 	for _, what := range []string{
 		"decisions checked", "reads of decided keys checked", "histories linearized", "watches that held", "fills of decided keys",
-		"changes of TTL that became decisions", "homes moved", "decisions resumed", "fault: blackout", "node: state copies",
+		"messages that write decided keys", "changes of TTL that became decisions", "homes moved", "decisions resumed", "fault: blackout", "node: state copies",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("%d schedules had no %q", *decisionSeeds, what)

@@ -25,7 +25,7 @@ const (
 	Blind
 	// Filled gives a key that has no value one that may vanish.
 	Filled
-	// Retimed changes the TTL of a value, even one that has just expired.
+	// Retimed changes the TTL of a value, even one that has just expired, or of what decisions have made of it.
 	Retimed
 )
 
@@ -42,6 +42,9 @@ type Call struct {
 	// After has a bit for each call that must come first, and Since and Until bound the cluster's time.
 	After        uint64
 	Since, Until stamp.Time
+	// Outdates has a bit for each message that must not take effect once this call has changed the
+	// key's value. MayOutdate has those that need not, once it has changed anything.
+	Outdates, MayOutdate uint64
 }
 
 // KeyHistory is all that was done to a key, and what it held in the end.
@@ -57,6 +60,8 @@ type content struct {
 	kind             keycmd.Type
 	value            string
 	deadline         stamp.Time
+	// source is the written or filled value whose deadline this is, unless a decision has set that.
+	source string
 }
 
 func (c content) state() keycmd.State {
@@ -69,7 +74,7 @@ func (c content) is(s *keycmd.State) bool { return c.found == s.Found && c.value
 func (h *KeyHistory) Linearize() error {
 	const mostPoints = 100_000
 	type point struct {
-		taken uint64
+		taken, outdated, excused uint64
 		content
 	}
 	var certain uint64
@@ -93,8 +98,22 @@ func (h *KeyHistory) Linearize() error {
 				if c.Certain != wanted || p.taken&(1<<i) != 0 || c.After&certain&^p.taken != 0 {
 					continue
 				}
-				for _, next := range h.outcomes(c, p.content) {
-					if search(point{p.taken | 1<<i, next}) {
+				next := p
+				if next.taken |= 1 << i; c.Certain && p.excused&(1<<i) != 0 && search(next) {
+					return true
+				}
+				if p.outdated&(1<<i) != 0 {
+					continue
+				}
+				for _, o := range h.outcomes(c, p.content) {
+					next.content, next.outdated, next.excused = o.left, p.outdated, p.excused
+					if o.left.found != o.found.found || o.left.value != o.found.value {
+						next.outdated |= c.Outdates &^ next.taken
+					}
+					if o.changed || c.Way == Blind {
+						next.excused |= (c.Outdates | c.MayOutdate) &^ next.taken
+					}
+					if search(next) {
 						return true
 					}
 				}
@@ -111,12 +130,18 @@ func (h *KeyHistory) Linearize() error {
 	return errors.New("not linearizable: no order of the calls explains their replies")
 }
 
-// outcomes returns what a call may leave, given what it was told.
-func (h *KeyHistory) outcomes(c *Call, old content) (left []content) {
+// outcome is one way in which a call can have gone.
+type outcome struct {
+	found, left content
+	changed     bool
+}
+
+// outcomes returns those that fit what a call was told.
+func (h *KeyHistory) outcomes(c *Call, old content) (all []outcome) {
 	var runner keycmd.Runner
 	try := func(found content) {
 		if c.Watched != nil && c.Certain && len(c.Reply) == 0 { // a watch may always fail
-			left = append(left, found)
+			all = append(all, outcome{found: found, left: found})
 			return
 		}
 		// Deadlines are absolute, and the caller has chosen whether this one has passed.
@@ -125,9 +150,15 @@ func (h *KeyHistory) outcomes(c *Call, old content) (left []content) {
 		if changed {
 			next = content{found: s.Found, kind: s.Type, value: string(s.Value), deadline: s.Deadline}
 			next.mayVanish = s.Found && (c.Way == Filled || c.Way == Blind && h.Evicting || c.Way == Retimed && found.mayVanish)
+			if c.Way == Blind || c.Way == Filled {
+				next.source = next.value
+			} else if c.Way == Retimed || next.found && next.deadline == found.deadline {
+				next.source = found.source
+			}
 		}
-		if (c.Watched == nil || found.is(c.Watched)) && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && changed) {
-			left = append(left, next)
+		watched := c.Watched == nil || found.is(c.Watched) || c.Way == Retimed && c.Watched.Found && found.source == string(c.Watched.Value)
+		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate != 0 && c.Way == Blind)) {
+			all = append(all, outcome{found, next, changed})
 		}
 	}
 	if old.deadline == 0 || old.deadline > c.Since || c.Way == Retimed {
@@ -136,5 +167,5 @@ func (h *KeyHistory) outcomes(c *Call, old content) (left []content) {
 	if old.mayVanish || old.deadline != 0 && old.deadline <= c.Until {
 		try(content{})
 	}
-	return left
+	return all
 }

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+)
+
+// sendMixed has a caller send a message and go on, while workers anywhere make its write of a mixed key.
+func (c *caller) sendMixed(k *mixedKey) {
+	w := c.w
+	c.run(&errand{what: "stamp", op: gateway.Op{Kind: gateway.Stamp}, judge: func(*gateway.Op) {}}, func(sent *gateway.Op) {
+		defer c.rest()
+		if len(k.Calls) >= mixedCalls {
+			return
+		}
+		w.highest = max(w.highest, sent.Stamp.Time)
+		e := &errand{what: "message", op: gateway.Op{Token: sent.Token}}
+		e.op.SetStep(sent.Stamp, 0)
+		c.sent[k.index] |= 1 << len(k.Calls)
+		c.beginBlind(k, e)
+		k.notes[len(k.notes)-1].stamp, k.notes[len(k.notes)-1].region = sent.Stamp.Time, elsewhere
+		for range 1 + w.IntN(2) {
+			w.count("messages that write decided keys")
+			m := pick(w.dice, w.machines...)
+			if w.gentle() {
+				m = pick(w.dice, w.regions[c.at.region]...)
+			}
+			w.sendErrand(e, m, w.spread(100, 200*ms), func(*gateway.Op) {})
+		}
+	})
+}
+
+// orderMessages tells the oracle which calls outdate each message.
+//
+// A home mends a result that a message has crossed only if no other write has come between them, and
+// only while the key stays there. On other keys a message may therefore take effect after a later decision.
+func (w *world) orderMessages(k *mixedKey) {
+	mends := k.blind == 0 && k.fills == 0 && !w.homesMoved() && w.doomed == 0
+	for i, message := range k.notes {
+		if message.stamp == 0 {
+			continue
+		}
+		for j, call := range k.Calls {
+			switch note := &k.notes[j]; {
+			case j == i, call.Way == oracle.Filled, call.Way == oracle.Retimed:
+			case note.sent&(1<<i) != 0 && mends:
+				call.Outdates |= 1 << i
+			case call.Until > message.stamp:
+				call.MayOutdate |= 1 << i
+			}
+		}
+	}
+}
+
+func (w *world) homesMoved() bool { return w.scopes().Current().Homes.Epoch != 0 || w.retires }
