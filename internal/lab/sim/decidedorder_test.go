@@ -268,12 +268,14 @@ func TestDecisionsAreMendedWithNoFurtherCall(t *testing.T) {
 
 func TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
-		w.across(func(home, far *machine) {
+		w.across(func(_, far *machine) {
 			w.insist(far, w.seatOp(gateway.Del, nil))
 			w.runFor(ms)
 			w.insist(far, asStep(blindWrites["a set"], w.stampAt(far), 0))
 		})
-		for w.runFor(300 * ms); w.attempt(w.regions[0][0], w.seatDecision("INCR")).Results[0].Value[0] == ':'; {
+		w.runFor(300 * ms)
+		for counts := true; counts; { // until the home shows the text
+			counts = keycmd.Reply(w.insist(w.regions[0][0], w.seatDecision("INCR")).Results[0].Value).Failure() == nil
 		}
 		w.expectSeat("blind")
 	})
@@ -300,5 +302,41 @@ func TestDecisionsKeepADeadlineOfTheirOwn(t *testing.T) {
 			w.expectReply(home, w.seatDecision("SET", "held", "XX", "EX", "100"), "OK")
 		})
 		w.expectSeat("held")
+	})
+}
+
+// A peer answers a call from the receipts that it has stored. The decider never hears that they
+// are committed, and is then left with a peer that must copy before it can take any entry.
+func TestDecisionsThatOnlyAPeerHasAnsweredShowInPlainReads(t *testing.T) {
+	direct(t, Chaos, []int{4}, func(p *plan) { p.tuning.LogBytes = 1 }, func(w *world) {
+		order, outsider := w.deciders(), []*machine{w.outsider()}
+		mendBehind := w.cutBetween(order[1:2], w.machines)
+		w.cutBetween(outsider, order[:1])
+		w.expectReply(order[0], w.seatDecision("INCR"), "1")
+		w.runFor(3 * second)
+
+		op, logged := w.seatDecision("INCR"), len(w.custody.changes[string(seat)])
+		again := op
+		again.Plain = true // so that it gets its report now, while the peer can still ask for one
+		await := w.begin(outsider[0], again)
+		w.runFor(400)
+		w.pauseFor(outsider[0], 20*ms)
+		w.runFor(5 * ms)
+		w.begin(order[0], op)
+		w.stepUntil("the result", func() bool { return len(w.custody.changes[string(seat)]) > logged })
+		w.cutPipes(5*second, pipesBetween(order[2:], order[:1])...)
+		w.expectError(await(), nil)
+		w.cutPipes(5*second, pipesBetween(order[2:], w.machines)...)
+
+		mendBehind()
+		for range 1000 {
+			read := &errand{op: gateway.Op{Keys: [][]byte{seat}, Plain: true}, judge: func(op *gateway.Op) {
+				if got := op.Results[0].Value; string(got) != "2" {
+					w.failf("stale: a plain read got %q", got)
+				}
+			}}
+			w.sendErrand(read, order[0], 0, func(*gateway.Op) {})
+			w.runFor(ms)
+		}
 	})
 }

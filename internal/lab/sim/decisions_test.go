@@ -321,11 +321,11 @@ func TestDecisionsOfATTLLeaveARowARow(t *testing.T) {
 		w.insist(m, gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("row"), Ticket: w.insist(m, readThrough).Results[0].Ticket})
 		w.expectSeat("row")
 		w.expectReply(m, w.seatDecision("EXPIRE", "100"), "1")
-		if w.expectSeat("row"); w.insist(m, readThrough).Results[0].Found {
+		if w.expectSeat("row"); w.insist(m, readThrough).Results[0].Written {
 			w.failf("the row passes for a written value")
 		}
 		w.expectReply(m, w.seatDecision("SET", "row", "XX"), "OK")
-		if w.expectSeat("row"); !w.insist(m, readThrough).Results[0].Found {
+		if w.expectSeat("row"); !w.insist(m, readThrough).Results[0].Written {
 			w.failf("a written value passes for a row")
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -59,4 +60,10 @@ func (c *cell) datedResult() wire.KeyRecord {
 		mvcc.SetDates(&result.Record, c.dates)
 	}
 	return result
+}
+
+// IsReceipts reports whether a key is that of a batch's receipts. Any replica that holds those may answer its calls.
+func IsReceipts(key []byte) bool {
+	const class = len(keyspace.ReservedPrefix)
+	return keyspace.Reserved(key) && len(key) > class+1 && key[class] == receiptsClass && key[class+1] < stamp.MaxRegions
 }

@@ -84,11 +84,14 @@ func (g *Gateway) settleByVersions(w *write) (ended bool) {
 	return true
 }
 
-// outdated returns the refusal of a write that would erase a later decision.
-func (g *Gateway) outdated(op *Op) error {
+// outdated returns the refusal of a write that would erase a later decision. It waits for no other
+// copy, since a replica that is paused would keep it for long, and then refuse it too.
+func (g *Gateway) outdated(op *Op, p *part) error {
 	switch {
 	case op.FixedVersion:
 		return errSuperseded
+	case op.lacksID() && p.out > 1:
+		return errUnacked
 	case op.lacksID():
 		return errOvertaken
 	}

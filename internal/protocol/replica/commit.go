@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -19,6 +20,9 @@ func (s *group) coordinate(e *mvcc.Entry) {
 		e.Expires = max(e.Expires, s.env.Now)
 	}
 	own.put(e)
+	if decider.IsReceipts(e.Key) {
+		s.acks.lastOfMessage = e.Seq
+	}
 	s.journal.noteLogged(e)
 	s.env.Restarts.Depended.Merge(&e.Deps) // it may commit long after a restart has been announced
 	s.unconfirmedBytes += e.Bytes()

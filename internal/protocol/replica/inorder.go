@@ -31,7 +31,8 @@ func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
 		s.refuse(from, req.ID, wire.Behind)
 	default:
 		w := s.copyWrite(from, req)
-		w.fresh, s.unreported = s.group.askFresh(), append(s.unreported, w)
+		reported, _ := s.journal.reportable()
+		w.fresh, w.firm, s.unreported = s.group.askFresh(), min(s.acks.lastOfMessage, reported), append(s.unreported, w)
 	}
 }
 
@@ -76,7 +77,7 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 func (s *writes) releaseReported() {
 	n := 0
 	for ; n < len(s.unreported); n++ {
-		if w := s.unreported[n]; w.fresh <= s.group.echoed {
+		if w := s.unreported[n]; w.fresh <= s.group.echoed && w.firm <= s.own().firm {
 			s.writeUnlessOutdated(w.node, &w.req, w.req.Write.Step != wire.DecideStep)
 		} else if s.env.Mono-w.since >= nodeview.MaxHold {
 			s.refuse(w.node, w.req.ID, wire.Elsewhere)

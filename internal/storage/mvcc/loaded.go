@@ -18,7 +18,7 @@ func DateFill(fill *Record, at stamp.Time) {
 
 // Predates reports whether r's value may be from before a time.
 func Predates(r *Record, t stamp.Time) bool {
-	return r.Version.Time < t && (r.Flags&Filled == 0 || historyOf(r).loaded < t)
+	return r.Version.Time < t && (r.Flags&Filled == 0 || historyOf(r).loaded < t) && DateOf(r).Time < t
 }
 
 // CurrentAt returns a time after which r was written, or its row was asked for.

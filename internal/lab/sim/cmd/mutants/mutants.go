@@ -48,6 +48,7 @@ var mutants = []mutant{
 	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},
 	{"noCrossings", "protocol/replica/crossing.go", "s.phase != wire.Active {", "s.phase == wire.Active {"},
 	{"reviveOverWrite", "protocol/replica/crossing.go", "!s.store.WrittenBetween(hash, key, result.Version, &write)", "true"},
+	{"readUnconfirmed", "protocol/replica/commit.go", "if decider.IsReceipts(e.Key) {", "if false && decider.IsReceipts(e.Key) {"},
 	{"noDates", place, "if last.Less(date) {", "if false {"},
 	{"noReport", inOrder, "case !unsure || !s.current:", "case true || unsure:"},
 	{"takeOutdated", inOrder, "if backdated && s.current {", "if false {"},
