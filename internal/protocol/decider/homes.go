@@ -78,6 +78,22 @@ func (d *Decider) owesRelease(last *wire.Succession) bool {
 	return homes.Owed(d.Regions, d.home) > released
 }
 
+// release logs that of the batch which is being published, or else leaves it to the next.
+//
+// It depends on the batch's proposal, and so on all earlier results and receipts. Its place in the log would
+// not do: a replica of the heir may commit it again in its own name, and that keeps only the dependencies.
+func (d *Decider) release(b *wire.Proposal) {
+	found := d.Replica.Read(d.proposalKey)
+	if found == nil || found.Record.Version != d.turn.ballot.Plus(d.turn.proposals) {
+		b.Released = 0
+		return
+	}
+	past := b.Past
+	past.Raise(d.home, found.Past[d.home])
+	record := mvcc.Record{Version: stamp.Version{Time: b.Time, Rand: b.Number}}
+	d.log(reservedKey(releaseClass, d.home), record, &wire.Proposal{Succession: b.Succession}, past)
+}
+
 // afterLoss returns the batch to go on from. It drops an open one, which may rest on what is lost. Its
 // number lies above those of all lost batches, since none took less than a microsecond.
 func afterLoss(last *wire.Succession, lostAt stamp.Time) wire.Proposal {
@@ -177,7 +193,9 @@ func (d *Decider) inherit(r stamp.Region, epoch uint64, b *batch) bool {
 	}
 	last, past := wire.ProposalHead(found.Record.Value), found.Past
 	left := legacy{epoch: last.Released, lostAt: last.LostAt}
-	if left.epoch < epoch {
+	if left.epoch >= epoch {
+		last.Number-- // its own batch has none of the released keys, and those receipts may be on their way
+	} else {
 		goneAt, writtenOff := d.homes().WrittenOff(r, d.Env.Map)
 		if !writtenOff || !d.Replica.HoldsAll(r) {
 			return false

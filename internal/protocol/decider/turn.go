@@ -107,8 +107,7 @@ func (d *Decider) publish() {
 	receipts := d.receiptsOf(b)
 	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts}, b.Past)
 	if b.Releases {
-		release := mvcc.Record{Version: stamp.Version{Time: b.Time, Rand: b.Number}}
-		d.log(reservedKey(releaseClass, d.home), release, &wire.Proposal{Succession: b.Succession}, b.Past)
+		d.release(b)
 	}
 	if t.adopted {
 		d.index.addAll(b.Receipts, name, d.span())
