@@ -71,6 +71,7 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 		}
 		os.Exit(1)
 	}
+	c.Restored = c.Restored && !keep.Succeeds() // a restart repeats the command line, but not the restore
 	var kept keep.Memory
 	hooks.Inherited, hooks.Keep = keep.Inherited(), func(m keep.Memory) { kept = m }
 	err := daemon.Run(ctx, c.Config, hooks, log)

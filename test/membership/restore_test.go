@@ -2,6 +2,7 @@ package membership
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
@@ -40,4 +41,13 @@ func TestRecoverRestoredNodesWhoseThirdIsDead(t *testing.T) {
 	})
 	r.run("recover", home, "--accept-loss")
 	r.must(canaries.read(r.Node(restored[0]).Addr, canaries.token))
+}
+
+func TestARestartDoesNotRepeatARestore(t *testing.T) {
+	r := start(t, 3, "--restored")
+	r.run("restart", r.asked)
+	log, err := os.ReadFile(r.LogPath(r.asked))
+	if times := strings.Count(string(log), "counts as restored"); times != 1 || err != nil {
+		t.Errorf("the directory counted as restored %d times, %v", times, err)
+	}
 }

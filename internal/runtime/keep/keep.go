@@ -104,6 +104,12 @@ func (m Memory) Exec(binary string) error {
 	return unix.Exec(binary, os.Args, append(os.Environ(), string(list)))
 }
 
+// Succeeds reports whether Exec has started this program. Ask before Inherited.
+func Succeeds() bool {
+	pid, _, _ := strings.Cut(os.Getenv(variable), " ")
+	return pid == strconv.Itoa(os.Getpid())
+}
+
 // Inherited returns, once, what Exec has passed to this process.
 func Inherited() (m Memory) {
 	list, ours := strings.CutPrefix(os.Getenv(variable), fmt.Sprint(os.Getpid(), " "))
