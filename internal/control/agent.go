@@ -128,7 +128,7 @@ type Agent struct {
 // Start reads the cached map and begins to answer other nodes.
 func Start(cfg Config) (*Agent, error) {
 	a := &Agent{
-		cfg: cfg, process: randomID(), started: time.Now(), cache: &cache{dir: cfg.Dir, owner: cfg.Region + "/" + cfg.Self.Name},
+		cfg: cfg, process: randomID(), started: time.Now(), cache: newCache(cfg.Dir, cfg.Region, cfg.Self.Name),
 		restart: make(chan struct{}, 1),
 		changed: make(chan struct{}), contacts: map[address]contact{}, versions: map[address]versions{},
 		leaders: map[string]string{}, ledAt: time.Now(),

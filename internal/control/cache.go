@@ -34,6 +34,8 @@ type cache struct {
 	lock atomic.Pointer[dirLock]
 }
 
+func newCache(dir, region, name string) *cache { return &cache{dir: dir, owner: region + "/" + name} }
+
 type cacheFile struct {
 	Format int             `json:"format"`
 	Owner  string          `json:"owner"`
@@ -44,11 +46,15 @@ func (c *cache) path(index int) string {
 	return filepath.Join(c.dir, fmt.Sprintf("region-%d.json", index))
 }
 
-// load skips a damaged file, since any other node has a copy.
 func (c *cache) load(log *slog.Logger) (all states, err error) {
 	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
 		return all, err
 	}
+	return c.read(log)
+}
+
+// read skips a damaged file, since any other node has a copy.
+func (c *cache) read(log *slog.Logger) (all states, err error) {
 	for i := range all {
 		data, err := os.ReadFile(c.path(i))
 		if errors.Is(err, fs.ErrNotExist) {

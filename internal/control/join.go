@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -88,25 +89,43 @@ func meetingPlaces(list []address) []address {
 // crowdPause spaces the calls to a seed: the more nodes call it, the less often each may.
 func crowdPause(seed *Report) time.Duration { return time.Duration(seed.Crowd) * 2 * time.Millisecond }
 
+// CheckDir says why a node would not start from its cached map. The directory may be in use.
+func CheckDir(dir, region string, self topology.Node) error {
+	all, err := newCache(dir, region, self.Name).read(slog.New(slog.DiscardHandler))
+	if home := all.named(region); err == nil && home != nil {
+		return all.checkPlace(home, self)
+	}
+	return err
+}
+
+// checkPlace refuses a node of a retired region, or one that is known in another zone or region.
+func (all states) checkPlace(home *State, self topology.Node) error {
+	m, member := home.Member(self.Name)
+	switch other := all.first(func(s *State) bool { return s.find(self.Name) >= 0 }); {
+	case home.Retired:
+		return retiredError(home.Name)
+	case member && m.Zone != self.Zone:
+		return fmt.Errorf("%q is a member in zone %q, not %q; a node in another zone needs another --name", self.Name, m.Zone, self.Zone)
+	case !member && other != nil:
+		return fmt.Errorf("%q is a member of region %q, not %q; a node in another region needs another --name", self.Name, other.Name, home.Name)
+	}
+	return nil
+}
+
 // checkName refuses to go on if the name belongs to a process that still runs,
 // or to a node of another zone or region.
 func (a *Agent) checkName() error {
 	all, _ := a.watch()
 	home, self := all.named(a.cfg.Region), a.cfg.Self
-	if home.Retired {
-		return retiredError(home.Name)
-	}
 	if m, ok := home.Member(self.Name); ok {
 		ctx, cancel := context.WithTimeout(a.ctx, probeTimeout)
 		defer cancel()
 		if other, err := a.call(ctx, addressOf(home.Name, m), message{}); err == nil && other.From.Process != a.process {
 			return fmt.Errorf("a node named %q is already running, at %s; give this one another --name", self.Name, m.PeerAddr)
 		}
-		if m.Zone != self.Zone {
-			return fmt.Errorf("%q is a member in zone %q, not %q; a node in another zone needs another --name", self.Name, m.Zone, self.Zone)
-		}
-	} else if other := all.first(func(s *State) bool { return s.find(self.Name) >= 0 }); other != nil {
-		return fmt.Errorf("%q is a member of region %q, not %q; a node in another region needs another --name", self.Name, other.Name, home.Name)
+	}
+	if err := all.checkPlace(home, self); err != nil {
+		return err
 	}
 	predecessor, err := a.cache.succeed(a.process)
 	if err != nil {

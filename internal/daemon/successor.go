@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/keep"
 	"github.com/waypoint-cache/waypoint/internal/shared/version"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
@@ -66,6 +68,9 @@ func Check(cfg Config) (Summary, error) {
 	}
 	if err := checkDir(cfg.Dir); err != nil {
 		return Summary{}, fmt.Errorf("--dir: %w", err)
+	}
+	if err := control.CheckDir(filepath.Join(cfg.Dir, "control"), cfg.Region, topology.Node{Name: cfg.Name, Zone: cfg.Zone}); err != nil {
+		return Summary{}, err
 	}
 	return Summary{
 		Version: version.String(), PeerProtocol: link.Version, OldestPeerProtocol: link.OldestVersion,

@@ -49,7 +49,7 @@ func TestRestartChecksTheBinaryAndSettings(t *testing.T) {
 		"--shards: ":            good + "shards = 0",
 		"has no node-keys.json": good + fmt.Sprintf("keys = %q", dir),
 		"turned on or off":      good + fmt.Sprintf("keys = %q", keys),
-		"--zone would change":   strings.Replace(good, "'a'", "'b'", 1),
+		"in another zone":       strings.Replace(good, "'a'", "'b'", 1),
 		"this node's data":      strings.Replace(good, "/data", "/dtaa", 1),
 		"beyond loopback":       strings.Replace(good, anyPort, "0.0.0.0:0", 1),
 		"already in use":        strings.Replace(good, anyPort, taken.Addr().String(), 1),

@@ -87,7 +87,7 @@ func (h *Homes) set(set RegionSet, prefix string, to stamp.Region, m *Map) error
 		return fmt.Errorf("keys that begin with %q are kept only in %s, so their home must be there", prefix, m.Names(set))
 	}
 	if chosen := h.chosen(); prefix != "" && chosen.index(set, prefix) < 0 {
-		if err := CheckPrefix(prefix); err != nil {
+		if err := checkNewPrefix(prefix); err != nil {
 			return err
 		}
 		if len(slices.DeleteFunc(chosen.List, func(rule Home) bool { return rule.Prefix == "" })) >= MaxHomes {

@@ -107,6 +107,10 @@ func TestBadHomesAreRefused(t *testing.T) {
 	refused("cart", 2, "being retired")
 	refused("cart", 9, "no region")
 	refused("cart\n", 1, "no control characters")
+	refused("cart:*", 1, `as in "cart:"`)
+	if _, err := m.Scopes.Propose(Scope{"us:*", 1}, m); err == nil {
+		t.Error("a scope was given to a pattern")
+	}
 	for i := range MaxHomes {
 		if err := m.change(HomeChange{Do: SetHome, Prefix: fmt.Sprint(i), Region: 1}); err != nil {
 			t.Fatal(err)

@@ -148,9 +148,17 @@ func CheckPrefix(prefix string) error {
 	return nil
 }
 
+// checkNewPrefix also refuses what looks like a pattern. Earlier releases took those, so one that is in use may be changed.
+func checkNewPrefix(prefix string) error {
+	if before, _, starred := strings.Cut(prefix, "*"); starred {
+		return fmt.Errorf("%q looks like a pattern; give the start of the keys with no star, as in %q", prefix, before)
+	}
+	return CheckPrefix(prefix)
+}
+
 // Propose begins a change in the cluster m.
 func (s *Scopes) Propose(change Scope, m *Map) (*Scopes, error) {
-	if err := CheckPrefix(change.Prefix); err != nil {
+	if err := checkNewPrefix(change.Prefix); err != nil && s.Regions(change.Prefix) == Everywhere {
 		return nil, err
 	}
 	next := s.next()
