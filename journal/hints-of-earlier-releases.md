@@ -14,4 +14,4 @@ Judging at each read was not tried: it would decode a history for every value th
 
 **Cost.** In an upgraded cluster, a replay decodes each written record's history once more. That was not timed.
 
-**Tests.** `TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint`. `TestOnlyItsOwnRevisionMakesAHintOfAWrite` shows that no new `Set` is taken for one.
+**Tests.** `TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint`, and the releases' `kinds.zip` in `test/upgrade`. `TestOnlyItsOwnRevisionMakesAHintOfAWrite` shows that no new `Set` is taken for one.

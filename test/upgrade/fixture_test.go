@@ -30,6 +30,7 @@ const (
 	secondRelease = "cd69611"
 	thirdRelease  = "7bc46f7"
 	fourthRelease = "6069996"
+	fifthRelease  = "2ca5181a"
 )
 
 const (
@@ -64,6 +65,10 @@ var fixtures = []fixture{
 	{release: thirdRelease, name: "killed", port: 28700, signal: syscall.SIGKILL, inPlace: true},
 	{release: fourthRelease, name: "stopped", port: 32200, signal: syscall.SIGTERM},
 	{release: fourthRelease, name: "killed", port: 28800, signal: syscall.SIGKILL, inPlace: true},
+	{release: secondRelease, name: kindsName, port: 29300, signal: syscall.SIGTERM},
+	{release: thirdRelease, name: kindsName, port: 29400, signal: syscall.SIGTERM},
+	{release: fourthRelease, name: kindsName, port: 29500, signal: syscall.SIGTERM},
+	{release: fifthRelease, name: kindsName, port: 29600, signal: syscall.SIGTERM},
 }
 
 func (f fixture) path() string { return filepath.Join("testdata", f.release, f.name+".zip") }
@@ -106,7 +111,7 @@ func TestMakeFixtures(t *testing.T) {
 func (f fixture) make(t *testing.T, binary string) string {
 	dir := t.TempDir()
 	regions := "--regions=2"
-	if f.release == secondRelease {
+	if f.release == secondRelease && f.name != kindsName {
 		regions = "--regions=3"
 	}
 	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", f.port), "--"}
@@ -119,7 +124,11 @@ func (f fixture) make(t *testing.T, binary string) string {
 		return file != nil
 	})
 	s := &story{t: t, binary: binary, dir: dir, file: file}
-	s.tell(f.release)
+	if f.name == kindsName {
+		s.tellKinds(f.release)
+	} else {
+		s.tell(f.release)
+	}
 	if f.signal == syscall.SIGKILL {
 		for _, n := range s.file.Nodes {
 			testutil.NoError(t, syscall.Kill(n.PID, f.signal))

@@ -73,7 +73,7 @@ func (f fixture) open(t *testing.T, binary, dir string) {
 		if f.unproven {
 			token = "new"
 		}
-		if old.Value == nil {
+		if old.Value == nil || old.Row == hinted {
 			token = fill(writer, old.Key, "upgraded", token)
 		} else {
 			token = set(writer, old.Key, "upgraded", token)

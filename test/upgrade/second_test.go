@@ -168,7 +168,7 @@ func atomic(c conn, token string, ops ...string) string {
 func TestTheSecondReleasesJournalsHoldWhatItAdded(t *testing.T) {
 	t.Parallel()
 	for _, f := range fixtures {
-		if f.release != secondRelease {
+		if f.release != secondRelease || f.name == kindsName {
 			continue
 		}
 		dir := t.TempDir()

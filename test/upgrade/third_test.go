@@ -33,6 +33,9 @@ type rowState string
 const (
 	served   rowState = "served"
 	disputed rowState = "disputed"
+	// A hint is a miss for WP.ROWS in every later release. No load replaces one that a decision made.
+	hinted      rowState = "hint"
+	decidedHint rowState = "decided hint"
 )
 
 // document returns JSON that only a dictionary shrinks much. The scope's has other fields, and so needs its own.
@@ -95,8 +98,13 @@ func (s *story) expectRow(key, value string, row rowState, token string) {
 	s.expected = append(s.expected, expectation{Key: key, Value: []byte(value), Token: token, Row: row})
 }
 
-// checkRow requires that the row is served, since every stored write counts as a Set.
-func (want expectation) checkRow(c conn) error { return want.checkRowAs(served, c) }
+// checkRow requires that the row is served unless it is a hint, since a write with no revision counts as a Set.
+func (want expectation) checkRow(c conn) error {
+	if want.Row == hinted || want.Row == decidedHint {
+		return want.checkRowAs(disputed, c)
+	}
+	return want.checkRowAs(served, c)
+}
 
 func (want expectation) checkRowAs(state rowState, c conn) error {
 	if want.Row == "" {
@@ -132,7 +140,7 @@ func adoptWitnesses(t *testing.T, dir string) {
 func TestTheThirdReleasesJournalsHoldWhatItAdded(t *testing.T) {
 	t.Parallel()
 	for _, f := range fixtures {
-		if f.release != thirdRelease && f.release != fourthRelease {
+		if f.release != thirdRelease && f.release != fourthRelease || f.name == kindsName {
 			continue
 		}
 		dir := t.TempDir()
