@@ -1,6 +1,6 @@
 # A migration that lost data and exited 0
 
-**Found by** an independent model testing backups, in seven forms. None needed a fault.
+**Found by** an independent model testing backups, in seven forms that needed no fault. Another, testing the operator's tools, found the last three.
 
 | how it showed | cause |
 | --- | --- |
@@ -11,6 +11,9 @@
 | A hash had its old deadline. | Deadlines were not compared. |
 | A counter that the old cache lacked never expired. | Only the source's keys were compared. |
 | A hash field outlived its TTL. | Nothing asked for it. |
+| Up to 290 of 10,000 strings kept an old TTL. | An `EXPIRE` in another region found no key, after the import had read the TTL again. |
+| A key had no TTL after an import was killed and run again. | Only the first process would have read it again. |
+| After a dropped connection, the next run skipped hundreds of keys. | The first run cancelled the fills whose TTLs it could not read again, and those looked like deletes. |
 
 **Cause.** The comparison was made for one known race, and assumed the rest.
 
@@ -23,17 +26,19 @@
 | How to see the home | Read each key by `WP.DO` | Any decision mixes its prefix, which would end the fallback of an application that has only rows. |
 | | `WP.SYNC`, then read locally | It brings the home's writes here, but does not show that the home has the fills. |
 | | **Copy each key in its home** | Chosen. The command must reach those regions. |
+| When to compare | Straight after each batch | Built first. It missed the `EXPIRE` that another region got before the copy. |
+| | **In a second walk, once every region shows the copies** | Chosen. |
 | Keys only in Waypoint | Delete them with `--overwrite` | A command that was safe in a shared cluster would erase other applications' keys. |
 | | **Name them, and fail** | Chosen. A plain string gets a warning if the source evicts, or no import from a full cache could succeed. |
 | Mending a string | `PUT` under `WATCH` | It would become decided, and never be evicted or reloaded. |
 | | **Another fill** | Chosen. `WP.LOAD` with a prefix that no value has gives a ticket for a live key. |
 
-These were compared on paper. A key that clients set all the time never agrees at one moment, so a new blind write between two looks counts as agreement: it has replaced whatever the import left.
+The others were compared on paper. A key that clients set all the time never agrees at one moment, so a new blind write between two looks counts as agreement: it has replaced whatever the import left.
 
 The first run of the random test found a string that took no fill, because a conditional `EXPIRE` had made it a decided hint.
 
-**Cost.** The source's values are read twice, and decided ones three times. The cluster's keys are listed once. Each home adds a pause of a second, or three if keys differ. That was not timed on a large cache. A cluster with other applications' keys needs `--match` to exit 0.
+**Cost.** The source is read twice, and so is the cluster. The command keeps 8 B for each key that it copies. Each home adds a pause of a second, and one more for each round that finds a difference. That was not timed on a large cache. A cluster with other applications' keys needs `--match` to exit 0.
 
 **What is left.** An increment that stays between the caches until the import has ended is still made twice; [no design avoids that](decisions-beside-a-migration.md). It must now stall for a second, where a moment was enough.
 
-**Tests.** `TestAMigrationNamesEveryKeyOnWhichTheCachesDoNotAgree` sends seeded commands of every type to Valkey and two regions, before and during an import. `TestAMigrationMendsWhatCommandsBesideItsCopyHaveLeft` and `TestAMigrationFailsOnKeysThatItCannotMendOrCarry` fix the races' order.
+**Tests.** `TestAMigrationNamesEveryKeyOnWhichTheCachesDoNotAgree` sends seeded commands of every type to Valkey and two regions, before and during an import. `TestAMigrationMendsWhatCommandsBesideItsCopyHaveLeft` and `TestAMigrationFailsOnKeysThatItCannotMendOrCarry` fix the races' order, as do the other tests in `migrateraces_test.go`.

@@ -11,6 +11,14 @@
 
 **Fix.** `appendKind` in `server/dump.go` is the one place that says what a key holds, and `transfer.Kind` carries that through the file. A restore reads its keys back, and fails if a decision has left something else.
 
+An independent model testing the operator's tools found three more:
+
+- With `--overwrite` outside the home, a key's earlier row beat its last, decided one. The `PUT`'s token covered only plain commands; it now covers every write of its lane.
+- `--overwrite` stopped at a node that was cut off, because `MASTERDOWN` counted as final.
+- An import brought back a deleted key once its scope's only region was retired. Only that region knew that it had forgotten a key, so such a cluster now refuses files.
+
+An expired row with a revision is no longer sent unless its key has a value, so a higher revision may follow it. That costs a trip for each such row.
+
 ## How a `Set` comes back
 
 It must be a value, and yet lose to every write that the import did not see.
@@ -26,4 +34,4 @@ It must be a value, and yet lose to every write that the import did not see.
 
 **What is left.** Outside a key's home, the read may come before a racing decision does. A load that comes ahead of a `Set`'s row is not reported, since the rows of joined backups look the same.
 
-**Tests.** `TestEveryKindOfRecordOutlastsEveryCarrier`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` and `TestARowThatHasExpiredHidesTheRowsThatItBeats`.
+**Tests.** `TestEveryKindOfRecordOutlastsEveryCarrier`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` and the other tests in `restoreraces_test.go`.

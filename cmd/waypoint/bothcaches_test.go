@@ -53,7 +53,7 @@ func (s *caller) call(c *resptest.Conn, words ...string) (rest []resp.Value) {
 // do runs a command of Redis's. A bare SET or DEL is blind, and any other is a decision.
 func (s *caller) do(c *resptest.Conn, command string) {
 	s.t.Helper()
-	words := strings.Fields(command)
+	words := strings.Split(command, " ")
 	if words[0] == "SET" && len(words) == 3 || words[0] == "DEL" {
 		s.call(c, slices.Concat([]string{"WP." + words[0]}, words[1:], []string{"TOKEN", "ID"})...)
 	} else {

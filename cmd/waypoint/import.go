@@ -63,38 +63,40 @@ func (c *importCmd) Run(ctx context.Context) error {
 func printDiffering(key string) { fmt.Fprintf(os.Stderr, "differs: %q\n", key) }
 
 func (c *importCmd) migrate(ctx context.Context, loader *transfer.Loader) error {
-	before, err := c.mapInForce(ctx)
+	before, evicts, err := c.layout(ctx)
 	if err != nil {
 		return err
 	}
 	err = loader.Migrate(ctx, transfer.Migration{
-		Source: c.source(), Cluster: before, Overwrite: c.Overwrite, Name: printDiffering,
+		Source: c.source(), Cluster: before, Overwrite: c.Overwrite, Evicts: evicts, Name: printDiffering,
 		Reach: func(r stamp.Region) (transfer.Region, error) {
 			opts, _, _, err := c.clientOptions(ctx, before.Regions[r].Name)
-			if err != nil {
-				err = fmt.Errorf("keys are copied in their home: %w", err)
-			}
 			return opts, err
 		},
 	})
 	if err != nil {
 		return err
 	}
-	after, err := c.mapInForce(ctx)
+	after, _, err := c.layout(ctx)
 	if err == nil && !slices.Equal(transfer.Homes(before), transfer.Homes(after)) {
 		return errors.New("some keys' home moved while they were copied; run this again")
 	}
 	return err
 }
 
-func (c *importCmd) mapInForce(ctx context.Context) (*topology.Map, error) {
+// layout returns the map in force, and whether any node of the region evicts.
+func (c *importCmd) layout(ctx context.Context) (_ *topology.Map, evicts bool, err error) {
 	_, m, r, err := c.clientOptions(ctx, c.Region)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	asker, err := survey.WithKeys(c.Keys)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return asker.MapInForce(ctx, m, r)
+	for _, report := range asker.ReportsIn(ctx, m, r) {
+		evicts = evicts || report.Evicts
+	}
+	m, err = asker.MapInForce(ctx, m, r)
+	return m, evicts, err
 }

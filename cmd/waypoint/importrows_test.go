@@ -19,6 +19,5 @@ func TestTheHighestRevisionOfAKeyIsImportedOrElseItsFirstRow(t *testing.T) {
 		`{"key":"unrevised","value":"first"}`, `{"key":"unrevised","rev":5,"value":"5"}`,
 		`{"exported":13}`)
 	wantOutput(t, "cached", "import", "--dir", s.cluster.Dir(), file)
-	// An expired row leaves its key a history, so not even a higher revision follows it.
-	s.dial("us-east-1").Expect("MGET first higher-first higher-last lower-first unordered unrevised", "*[_ _ _ _ $3 $first]")
+	s.dial("us-east-1").Expect("MGET first higher-first higher-last lower-first unordered unrevised", "*[_ _ _ $2 $3 $first]")
 }

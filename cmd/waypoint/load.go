@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/transfer"
@@ -62,6 +63,9 @@ func (f *loadFlags) remembersAll(ctx context.Context) error {
 	s, err := f.survey(ctx)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(s.Map.Scopes.Current().Sets, s.Map.Abandoned) { // what its shards had forgotten went with them
+		return transfer.ErrForgotten
 	}
 	for _, report := range s.Reports {
 		if report != nil && report.Forgetful {

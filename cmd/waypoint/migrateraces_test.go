@@ -4,6 +4,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestAMigrationMendsWhatCommandsBesideItsCopyHaveLeft(t *testing.T) {
@@ -50,4 +53,42 @@ func TestAMigrationFailsOnKeysThatItCannotMendOrCarry(t *testing.T) {
 	}
 	b.regions[0].Expect("EXISTS rate fare cart", ":3")
 	b.regions[0].Expect("EXISTS user", ":0")
+}
+
+func TestAMigrationThatTheSourceBrokeOffIsFinishedByTheNext(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 1)
+	b.changeOld("SET fare 399")
+	out, err := b.migrate(func(asked string) {
+		if strings.Contains(asked, "\nGET\r") {
+			b.changeOld("ACL SETUSER default -pttl")
+		}
+	})
+	if b.changeOld("ACL SETUSER default +pttl"); err == nil {
+		t.Fatalf("the import succeeded:\n%s", out)
+	}
+	if out, err = b.migrate(func(string) {}); err != nil || b.difference("fare") != "" {
+		t.Errorf("the next import gave %v:\n%s", err, out)
+	}
+}
+
+// The change finds no key, since the west is cut off until the copy is over.
+func TestAMigrationKeepsAChangeOfTTLThatCameAheadOfItsCopyElsewhere(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 2)
+	b.changeOld("SET login ada")
+	b.cluster.Fault("cut us-east us-west")
+	infos := 0
+	out, err := b.migrate(func(asked string) {
+		// A walk of the source begins and ends with INFO.
+		if infos += strings.Count(asked, "\nINFO\r"); infos == 2 {
+			infos++
+			b.changeOld("EXPIREAT login " + farHour(1))
+			testutil.Eventually(t, "the west finds no key", func() bool { return resptest.Text(b.regions[1].Do("EXPIREAT", "login", farHour(1))) == ":0" })
+			b.cluster.Fault("heal")
+		}
+	})
+	if difference := b.difference("login"); err != nil || infos < 3 || difference != "" {
+		t.Errorf("the import gave %v, and %s:\n%s", err, difference, out)
+	}
 }

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
@@ -43,4 +45,45 @@ func TestARowThatHasExpiredHidesTheRowsThatItBeats(t *testing.T) {
 	c.Expect("EXISTS a b c", ":0")
 	wantOutput(t, "3 expired", "import", "--overwrite", "--dir", cluster.Dir(), fileOf(t, slices.Concat(lasting, expired, end)...))
 	c.Expect("EXISTS a b c", ":0")
+}
+
+func TestATypedRowReplacesAnEarlierOneFromOutsideItsHome(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	var keys, rows []string
+	for i := range 40 {
+		keys = append(keys, fmt.Sprint("k", i))
+		rows = append(rows, fmt.Sprintf(`{"key":"k%d","value":"first",%s}`, i, []string{`"disputed":true`, `"group":"g"`}[i%2]),
+			fmt.Sprintf(`{"key":"k%d","value":"last","type":"string"}`, i))
+	}
+	wantOutput(t, "80 cached", "import", "--overwrite", "--dir", cluster.Dir(), "--region", "us-west", fileOf(t, append(rows, `{"exported":80}`)...))
+	c, client := resptest.Dial(t, cluster.Node("us-east-1").Addr), caller{t: t, token: "new"}
+	client.call(c, "WP.SYNC", "TOKEN", "ALL")
+	for i, value := range client.call(c, slices.Concat([]string{"WP.MGET"}, keys, []string{"TOKEN"})...) {
+		if string(value.Text) != "last" {
+			t.Errorf("%s is %s", keys[i], resptest.Text(value))
+		}
+	}
+
+	// The retired region alone could have told that a key of its scope was deleted.
+	wantOutput(t, "", "scope", "add", "eu:", "us-west", "--dir", cluster.Dir())
+	wantOutput(t, "", "scope", "remove", "eu:", "--dir", cluster.Dir())
+	for i := range 3 {
+		cluster.Fault(fmt.Sprint("kill us-west-", i+1))
+	}
+	wantOutput(t, "", "region", "retire", "us-west", "--gone", "--dir", cluster.Dir())
+	wantFailure(t, "could bring back old values", "import", "--dir", cluster.Dir(), fileOf(t, `{"key":"eu:ada","value":"erased"}`, `{"exported":1}`))
+}
+
+func TestOverwriteGoesOnPastANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	cluster.Fault("cut us-east-2")
+	c := resptest.Dial(t, cluster.Node("us-east-2").Addr)
+	testutil.Eventually(t, "the node sends its clients away", func() bool { return strings.HasPrefix(resptest.Text(c.Do("SET", "k", "v")), "-MASTERDOWN") })
+	var rows []string
+	for i := range 100 {
+		rows = append(rows, fmt.Sprintf(`{"key":"k%d","value":"v"}`, i))
+	}
+	wantOutput(t, "100 cached", "import", "--overwrite", "--addr", cluster.Node("us-east-1").HTTP, fileOf(t, append(rows, `{"exported":100}`)...))
 }

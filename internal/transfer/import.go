@@ -2,10 +2,12 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -36,7 +38,8 @@ func (l *Loader) Restore(ctx context.Context, rows iter.Seq2[Row, error], name f
 
 type importer struct {
 	*Loader
-	// closed has the keys that take no later row, though the cluster could not tell: the first had expired, or was decided.
+	// closed has the keys of which the cluster cannot tell that a row has come: it had expired, or was decided.
+	// Each has the revision that a later row must exceed.
 	closed sync.Map
 	// name is nil unless the rows are a backup's. It and overtaken are guarded by the Loader's mu.
 	name      func(key string)
@@ -62,14 +65,19 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 		if err != nil {
 			return err
 		}
-		switch _, closed := m.closed.Load(row.Key); {
-		case m.expired(row) && row.Revision == 0: // one with a revision is sent, to end any lower one
-			m.closed.Store(row.Key, nil)
+		floor, closed := m.closed.Load(row.Key)
+		if closed = closed && row.Revision <= floor.(int64); !closed && (row.Kind == Decided || m.expired(row)) {
+			m.closed.Store(row.Key, cmp.Or(row.Revision, math.MaxInt64))
+		}
+		needless, err := m.endsNothing(ctx, r, row)
+		switch {
+		case err != nil:
+			return err
+		case needless:
 			left.Expired++
 		case closed, row.Group != "" && generation == "":
 			left.Skipped++
 		case row.Kind == Decided:
-			m.closed.Store(row.Key, nil)
 			if stored, err := m.loadDecided(ctx, r, row); err != nil {
 				return err
 			} else if !stored {
@@ -101,6 +109,15 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 		return err
 	}
 	return m.noteOvertaken(ctx, r, append(doubtful, rows...))
+}
+
+// endsNothing reports whether a row has expired, and need not be sent to end one of a lower revision.
+func (m *importer) endsNothing(ctx context.Context, r *region, row *Row) (bool, error) {
+	if expired := m.expired(row); !expired || row.Revision == 0 {
+		return expired, nil
+	}
+	lookups, err := r.lookUp(ctx, [][]string{loadCommand(row.Key, "UNUSED")})
+	return err == nil && lookups[0].ticket != "", err
 }
 
 // loadDecided reports whether the row was stored, or has expired.

@@ -1,14 +1,15 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -28,23 +29,26 @@ type Migration struct {
 	Reach func(stamp.Region) (Region, error)
 	// Overwrite lets the source's value replace any that differs.
 	Overwrite bool
+	// Evicts says that the cluster may drop strings for lack of room.
+	Evicts bool
 	// Name is told of each key that differs in the end.
 	Name func(key string)
 }
 
 // Migrate copies the keys of a source that have no value here. It fails unless the two then agree; see verify.go.
 func (l *Loader) Migrate(ctx context.Context, plan Migration) error {
+	plan.Warn = once(plan.Warn)
 	m := &migration{Loader: l, plan: plan, source: &walk{Source: plan.Source, now: l.now}}
 	var verdict verdict
 	err := m.source.connected(func() error {
 		for _, home := range plan.homes() {
 			opts, err := plan.Reach(home)
 			if err != nil {
-				return err
+				return fmt.Errorf("keys are copied in their home: %w", err)
 			}
 			l.turnTo(opts)
-			m.home = opts
-			if err := m.source.each(ctx, m.copyAll); err != nil {
+			m.home, m.copied, m.suspects = opts, nil, map[string]difference{}
+			if err := m.eachBatch(ctx, m.copy); err != nil {
 				return err
 			}
 			if err := m.verify(ctx, &verdict); err != nil {
@@ -54,6 +58,17 @@ func (l *Loader) Migrate(ctx context.Context, plan Migration) error {
 		return nil
 	})
 	return errors.Join(err, verdict.tell(&plan))
+}
+
+// once passes each warning on only once, though the source is walked several times.
+func once(warn func(string)) func(string) {
+	given := map[string]bool{}
+	return func(warning string) {
+		if !given[warning] {
+			given[warning] = true
+			warn(warning)
+		}
+	}
 }
 
 // Homes returns the rules by which keys are copied.
@@ -80,23 +95,57 @@ type migration struct {
 	source *walk
 	// home is the region whose keys are at hand.
 	home Region
-	// suspects are to be compared again. They are guarded by the Loader's mu.
+	// The rest is guarded by the Loader's mu while the lanes work.
+
+	// copied has the hashes of the keys that it has stored, in order once they are all there.
+	copied []uint64
+	// suspects are to be compared again, and mended says that the round has stored some key.
 	suspects map[string]difference
+	mended   bool
 }
 
 func (m *migration) elsewhere(key string) bool {
 	return m.plan.Cluster.Scopes.HomeOf([]byte(key), m.plan.Cluster).Region != m.home.Number
 }
 
-func (m *migration) copyAll(ctx context.Context, p *primary) error {
-	keys := Rows(func(sink Sink) error {
-		return p.scan(ctx, func(keys []Row) error {
-			return sink(slices.DeleteFunc(keys, func(row Row) bool { return m.elsewhere(row.Key) }))
+// eachBatch has the lanes work through the source's keys of the home at hand.
+func (m *migration) eachBatch(ctx context.Context, work func(context.Context, *region, *primary, []Row) error) error {
+	return m.source.each(ctx, func(ctx context.Context, p *primary) error {
+		keys := Rows(func(sink Sink) error {
+			return p.scan(ctx, func(keys []Row) error {
+				return sink(slices.DeleteFunc(keys, func(row Row) bool {
+					if !fits(&row) {
+						p.leaveOut(row.Key)
+					}
+					return !fits(&row) || m.elsewhere(row.Key)
+				}))
+			})
 		})
+		return m.spread(ctx, keys, func(ctx context.Context, r *region, keys []Row) error { return work(ctx, r, p, keys) })
 	})
-	return m.spread(ctx, keys, func(ctx context.Context, r *region, keys []Row) error {
-		return (&batchCopy{m, r, p, map[string]*pair{}}).run(ctx, keys)
-	})
+}
+
+func (m *migration) copy(ctx context.Context, r *region, from *primary, keys []Row) (err error) {
+	c, loads := &batchCopy{m, r, from, map[string]*pair{}}, make([][]string, len(keys))
+	for i, row := range keys {
+		c.pairs[row.Key], loads[i] = &pair{key: row.Key}, loadCommand(row.Key)
+	}
+	for try := 0; len(loads) > 0; try++ {
+		if loads, err = c.copyOnce(ctx, loads, try); err != nil {
+			return err
+		}
+	}
+	var skipped []*pair
+	m.mu.Lock()
+	for key, p := range c.pairs {
+		if p.copied {
+			m.copied = append(m.copied, keyspace.Hash([]byte(key)))
+		} else if p.skipped {
+			skipped = append(skipped, p)
+		}
+	}
+	m.mu.Unlock()
+	return m.settle(ctx, r, skipped, true) // while their tombstones can still tell how they ended
 }
 
 // batchCopy copies some keys of one primary.
@@ -105,25 +154,6 @@ type batchCopy struct {
 	r     *region
 	from  *primary
 	pairs map[string]*pair
-}
-
-func (c *batchCopy) run(ctx context.Context, keys []Row) (err error) {
-	var pairs []*pair
-	var loads [][]string
-	for _, row := range keys {
-		if !fits(&row) {
-			c.source.leaveOut(row.Key)
-			continue
-		}
-		p := &pair{key: row.Key}
-		c.pairs[p.key], pairs, loads = p, append(pairs, p), append(loads, loadCommand(p.key))
-	}
-	for try := 0; len(loads) > 0; try++ {
-		if loads, err = c.copyOnce(ctx, loads, try); err != nil {
-			return err
-		}
-	}
-	return c.settle(ctx, c.r, pairs, true)
 }
 
 // copyOnce copies the keys that some loads miss. It returns loads for those whose fills it has cancelled.
@@ -174,17 +204,20 @@ func (c *batchCopy) fill(ctx context.Context, rows []Row, misses map[string]*loo
 }
 
 func (c *batchCopy) cancelRetimed(ctx context.Context, rows []Row, slack time.Duration, misses map[string]*lookup) (again [][]string, err error) {
-	changed, sourceErr := c.from.retimed(ctx, rows, slack)
+	changed, err := c.from.retimed(ctx, rows, slack)
+	if err != nil {
+		return nil, err // a cancelled fill would look like a delete to the next run, which compares deadlines anyway
+	}
 	var commands [][]string
 	for _, key := range changed {
 		commands = append(commands, absenceCommand(key, misses[key]))
 	}
-	replies, err := c.r.doAll(context.WithoutCancel(ctx), commands)
+	replies, err := c.r.doAll(ctx, commands)
 	for i := range replies {
 		if token, err := replies[i].ToString(); err == nil {
 			again = append(again, []string{"WP.LOAD", changed[i], token})
 		}
 	}
 	c.count(Totals{Cached: -len(again)})
-	return again, cmp.Or(sourceErr, err)
+	return again, err
 }

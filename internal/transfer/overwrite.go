@@ -41,7 +41,7 @@ func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) erro
 		if err := l.putAll(ctx, r, decided); err != nil {
 			return err
 		}
-		replies, err := r.doAll(ctx, commands)
+		replies, err := r.writeAll(ctx, commands)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (l *Loader) fillDeleted(ctx context.Context, r *region, rows []deletedRow, 
 			fills = append(fills, l.fillCommand(row.Row, "", &lookups[i], ofAnyAge))
 		}
 	}
-	_, err = r.doAll(ctx, fills)
+	_, err = r.writeAll(ctx, fills)
 	return err
 }
 

@@ -25,7 +25,7 @@ func (r *region) doAll(ctx context.Context, commands [][]string) ([]valkey.Valke
 		}
 		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
 			words := commands[unanswered[0]]
-			return nil, fmt.Errorf("%s %.100q at %s: %w", words[0], words[1], r.addr(), err)
+			return nil, fmt.Errorf("%s %.100q at %s: %w", words[0], words[min(1, len(words)-1)], r.addr(), err)
 		}
 	}
 	return replies, nil
@@ -53,4 +53,18 @@ func (r *region) askAll(ctx context.Context, commands [][]string, places []int, 
 		}
 	}
 	return failed, err
+}
+
+// writeAll is doAll for writes, which it adds to r.wrote. WP.TOKEN covers the plain ones, and each of the others has its own token.
+func (r *region) writeAll(ctx context.Context, commands [][]string) ([]valkey.ValkeyResult, error) {
+	replies, err := r.doAll(ctx, append(commands, []string{"WP.TOKEN"}))
+	if err != nil {
+		return nil, err
+	}
+	for i := range replies {
+		if covers, err := tokenIn(replies[i].ToMessage()); err == nil {
+			r.wrote.Merge(&covers)
+		}
+	}
+	return replies[:len(commands)], nil
 }

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,25 +135,28 @@ func (p *primary) fetchOnce(ctx context.Context, t keycmd.Type, keys []string, s
 	return changed, sink(page, slack)
 }
 
-// retimed returns the keys that are not known to have their rows' deadlines still, even if it fails.
+// retimed returns the keys that no longer have their rows' deadlines.
 func (p *primary) retimed(ctx context.Context, rows []Row, slack time.Duration) (changed []string, err error) {
 	commands := make([]valkey.Completed, len(rows))
 	for i := range rows {
 		commands[i] = p.server.B().Pttl().Key(rows[i].Key).Build()
 	}
-	replies, asked, ownSlack := p.timed(context.WithoutCancel(ctx), commands)
+	replies, asked, ownSlack := p.timed(ctx, commands)
 	for i := range rows {
-		ttl, ttlErr := replies[i].AsInt64()
+		ttl, err := replies[i].AsInt64()
+		if err != nil {
+			return nil, err
+		}
 		same := ttl == noTTL
 		if deadline := rows[i].Expires; !deadline.IsZero() {
 			later := ttl - (deadline.UnixMilli() - asked.UnixMilli())
 			same = ttl >= 0 && later <= slack.Milliseconds() && -later <= ownSlack.Milliseconds()
 		}
-		if !same || ttlErr != nil {
-			changed, err = append(changed, rows[i].Key), cmp.Or(err, ttlErr)
+		if !same {
+			changed = append(changed, rows[i].Key)
 		}
 	}
-	return changed, err
+	return changed, nil
 }
 
 func (w *walk) leaveOut(key string) { w.leftOut.Store(key, nil) }

@@ -128,7 +128,7 @@ func (s *scanner) scan(ctx context.Context, shards shardRange, match string, sin
 		maps.DeleteFunc(given, func(_ string, end position) bool { return end.compare(l.at) <= 0 })
 		err := l.step(ctx, shards, match, given, sink)
 		if err != nil && l.alone {
-			return fmt.Errorf("%w; with evict, an export needs every node, since each keeps different keys", err)
+			return fmt.Errorf("%w; with evict, or after an upgrade from 6069996 or earlier, an export needs every node, since each keeps different keys", err)
 		} else if err != nil {
 			return err
 		}

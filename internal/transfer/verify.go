@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,22 +13,23 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // A SET gives both caches the same value whenever it comes, but most commands build on what they find. One that
 // comes ahead of the copy starts from nothing, and one that the copy overtakes is made twice. So a migration
 // proves its result; see journal/a-migration-proves-its-result.md.
 //
-//  1. Each of the source's keys is compared straight after its copy.
-//  2. After a pause, the cluster's own keys are listed. Those that the source lacks are compared,
-//     and so is every decided value, since a command may have been on its way.
-//  3. A key that differed or was mended is compared again after each further pause. The last round mends nothing.
+//  1. It waits until every region has its copies, since a change of TTL that finds no key writes nothing.
+//  2. After a pause, it compares each of the source's keys, and each of the cluster's that the source lacks.
+//  3. It does both again for the keys that differed or were mended, until a round has mended nothing.
 
 const (
 	// A change that the source has may take lookPause to get here, and a slow client's may take roundPause.
 	lookPause, roundPause = 10 * time.Millisecond, time.Second
-	// maxLooks bounds the looks at a key that keeps changing, in each of so many rounds.
-	maxLooks, rounds = 50, 3
+	// maxLooks bounds the looks at a key that keeps changing, in each round. The last of maxRounds mends nothing.
+	maxLooks, maxRounds = 50, 8
 )
 
 // difference is how a key came out of a round.
@@ -37,7 +39,7 @@ const (
 	// unproved is for a key that agreed only after it was mended.
 	unproved difference = iota
 	unlike
-	// onlyHere is for a key that the source lacks, and perhapsEvicted for a string that it may have evicted.
+	// onlyHere is for a key that the source lacks, and perhapsEvicted for a string that one cache lacks and may have evicted.
 	onlyHere
 	perhapsEvicted
 )
@@ -60,10 +62,10 @@ func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends 
 			switch {
 			case !leftOut && p.agrees(m.now()), !first && p.wasSetSince(&before[i]):
 				if p.mended {
-					m.suspect(p.key, unproved)
+					m.suspect(p, unproved)
 				}
 			case looks == maxLooks, !first && still && !mendable:
-				m.suspect(p.key, m.differenceOf(p))
+				m.suspect(p, m.differenceOf(p))
 			case !first && mendable:
 				if err := m.mend(ctx, r, p); err != nil {
 					return err
@@ -82,6 +84,8 @@ func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends 
 
 func (m *migration) differenceOf(p *pair) difference {
 	switch from := m.source.primaryOf(p.key); {
+	case p.ours == nil && p.theirs != nil && p.theirs.Kind != Decided && m.plan.Evicts:
+		return perhapsEvicted
 	case p.theirs != nil || p.ours == nil:
 		return unlike
 	case from != nil && from.hasEvicted && !p.ours.Kind.ofDecision():
@@ -90,37 +94,38 @@ func (m *migration) differenceOf(p *pair) difference {
 	return onlyHere
 }
 
-func (m *migration) suspect(key string, how difference) {
+func (m *migration) suspect(p *pair, how difference) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.suspects == nil {
-		m.suspects = map[string]difference{}
-	}
-	if !m.source.leftOut.has(key) {
-		m.suspects[key] = how
+	if m.mended = m.mended || p.mended; !m.source.leftOut.has(p.key) {
+		m.suspects[p.key] = how
 	}
 }
 
 // verify makes the rounds that follow the copy of a home's keys.
 func (m *migration) verify(ctx context.Context, v *verdict) error {
-	for round := 1; round == 1 || round <= rounds && len(m.suspects) > 0; round++ {
-		if !ctxtime.Sleep(ctx, roundPause) {
-			return ctx.Err()
-		}
-		// What clients have written in other regions must have come.
-		start, err := tokenIn(m.lanes[0].doWithin(ctx, syncPatience, "WP.SYNC", "new", "ALL"))
+	slices.Sort(m.copied)
+	for round := 1; round == 1 || len(m.suspects) > 0 && (round == 2 || m.mended); round++ {
+		synced, err := m.awaitRegions(ctx)
 		if err != nil {
-			m.plan.Warn(fmt.Sprint("not every region answers, so only what the keys' home shows is compared: ", err))
+			return err
 		}
-		synced, suspects := m.home, m.suspects
-		synced.Start, m.suspects = start, nil
-		err = m.spread(ctx, m.toCompare(ctx, synced, suspects, round == 1), func(ctx context.Context, r *region, keys []Row) error {
+		compare := func(ctx context.Context, r *region, keys []Row) error {
 			pairs := make([]*pair, len(keys))
-			for i := range keys {
-				pairs[i] = &pair{key: keys[i].Key}
+			for i, row := range keys {
+				_, copied := slices.BinarySearch(m.copied, keyspace.Hash([]byte(row.Key)))
+				pairs[i] = &pair{key: row.Key, copied: copied}
 			}
-			return m.settle(ctx, r, pairs, round < rounds)
-		})
+			return m.settle(ctx, r, pairs, round < maxRounds)
+		}
+		again := rowsOf(m.suspects)
+		if m.suspects, m.mended = map[string]difference{}, false; round == 1 {
+			again = m.lackedBySource(ctx, synced)
+			err = m.eachBatch(ctx, func(ctx context.Context, r *region, _ *primary, keys []Row) error { return compare(ctx, r, keys) })
+		}
+		if err == nil {
+			err = m.spread(ctx, again, compare)
+		}
 		if err != nil {
 			return err
 		}
@@ -128,50 +133,86 @@ func (m *migration) verify(ctx context.Context, v *verdict) error {
 	for key, how := range m.suspects {
 		v[how] = append(v[how], key)
 	}
-	m.suspects = nil
 	return nil
 }
 
-// toCompare yields the suspects. With all, it adds the home's decided values, and its keys that the source lacks.
-func (m *migration) toCompare(ctx context.Context, synced Region, suspects map[string]difference, all bool) iter.Seq2[Row, error] {
-	return Rows(func(sink Sink) error {
+// awaitRegions returns the home with a token for every region's writes, a pause after each has had the home's.
+// A region that does not answer must not hold up the others' move.
+func (m *migration) awaitRegions(ctx context.Context) (Region, error) {
+	synced := m.home
+	sync := func() (err error) {
+		synced.Start, err = tokenIn(m.lanes[0].doWithin(ctx, syncPatience, "WP.SYNC", token.New, "ALL"))
+		return err
+	}
+	err := sync()
+	for number, other := range m.plan.Cluster.Regions {
+		if err == nil && other.TakesClients() && stamp.Region(number) != m.home.Number {
+			err = m.awaitRegion(ctx, stamp.Region(number), synced.Start)
+		}
+	}
+	if !ctxtime.Sleep(ctx, roundPause) {
+		return synced, ctx.Err()
+	}
+	if err = cmp.Or(sync(), err); err != nil {
+		m.plan.Warn(fmt.Sprint("not every region answers, so the comparison may miss what clients have sent to the others: ", err))
+	}
+	return synced, nil
+}
+
+// awaitRegion counts a region's keys, since that waits for a token in every shard.
+func (m *migration) awaitRegion(ctx context.Context, number stamp.Region, start token.Token) error {
+	opts, err := m.plan.Reach(number)
+	if err != nil {
+		return err
+	}
+	opts.Start = start
+	r := &region{opts: opts}
+	defer r.hangUp()
+	_, err = r.doWithin(ctx, syncPatience, "DBSIZE")
+	return err
+}
+
+func rowsOf(suspects map[string]difference) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
 		for key := range suspects {
-			if err := sink([]Row{{Key: key}}); err != nil {
-				return err
+			if !yield(Row{Key: key}, nil) {
+				return
 			}
 		}
-		if !all {
-			return nil
-		}
+	}
+}
+
+// lackedBySource yields the home's keys that the source lacks.
+func (m *migration) lackedBySource(ctx context.Context, synced Region) iter.Seq2[Row, error] {
+	return Rows(func(sink Sink) error {
 		return scanRegion(ctx, synced, m.plan.Cluster, m.plan.Match, func(page []Row) error {
-			var keys []Row
-			strings := map[*primary][]string{}
+			var lacked []Row
+			asked := map[*primary][]string{}
 			for _, row := range page {
-				_, given := suspects[row.Key]
 				switch from := m.source.primaryOf(row.Key); {
-				case given, m.elsewhere(row.Key), keyspace.OfGroup([]byte(row.Key)):
-				case row.Kind == Decided || from == nil:
-					keys = append(keys, Row{Key: row.Key})
+				case m.elsewhere(row.Key), keyspace.OfGroup([]byte(row.Key)):
+				case from == nil:
+					lacked = append(lacked, Row{Key: row.Key})
 				default:
-					strings[from] = append(strings[from], row.Key)
+					asked[from] = append(asked[from], row.Key)
 				}
 			}
-			for from, names := range strings {
-				keys = append(keys, from.lacking(ctx, names)...)
+			for from, keys := range asked {
+				lacked = append(lacked, from.lacking(ctx, keys)...)
 			}
-			return sink(keys)
+			return sink(lacked)
 		})
 	})
 }
 
-// lacking returns those of some keys that are not known to be strings there.
+// lacking returns those of some keys that are not known to exist there.
 func (p *primary) lacking(ctx context.Context, keys []string) (lacked []Row) {
 	commands := make([]valkey.Completed, len(keys))
 	for i, key := range keys {
 		commands[i] = p.server.B().Type().Key(key).Build()
 	}
 	for i, reply := range p.do(ctx, commands...) {
-		if name, err := reply.ToString(); err != nil || name != "string" {
+		if name, err := reply.ToString(); err != nil || name == "none" {
 			lacked = append(lacked, Row{Key: keys[i]})
 		}
 	}
@@ -187,7 +228,7 @@ func (v *verdict) tell(plan *Migration) (err error) {
 		plan.Name(key)
 	}
 	if keys := v[perhapsEvicted]; len(keys) > 0 {
-		plan.Warn(fmt.Sprintf("%d strings are only in this cluster, such as %.100q; the source may have evicted them", len(keys), slices.Min(keys)))
+		plan.Warn(fmt.Sprintf("%d strings are in only one cache, such as %.100q; the other may have evicted them", len(keys), slices.Min(keys)))
 	}
 	if keys := v[unlike]; len(keys) > 0 {
 		err = fmt.Errorf("%d keys differ from the source's, such as %.100q, because a command like INCR changed them before or while they were copied, "+

@@ -108,6 +108,8 @@ type region struct {
 	// alone says that only this node's own replicas will do, so that it is soon given up if it fails.
 	alone    bool
 	followed time.Time
+	// wrote covers the writes that it has made by writeAll.
+	wrote token.Token
 }
 
 // do runs a read at one node after another, until one answers it or refuses it for good.
