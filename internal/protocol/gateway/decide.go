@@ -184,5 +184,5 @@ func (g *Gateway) checkHome(r stamp.Region) error {
 }
 
 func (g *Gateway) halted(r stamp.Region) error {
-	return fmt.Errorf("%w region %s may have lost decisions of this key's shard; once the longest hold has ended, an operator must run `waypoint home resume`", ErrTryAgain, g.regionName(r))
+	return fmt.Errorf("%w region %s may have lost decisions of this key's shard; %w", ErrTryAgain, g.regionName(r), ErrHalted)
 }

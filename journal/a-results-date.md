@@ -1,0 +1,56 @@
+# A result's version was taken for a date
+
+**Found by** independent models testing decisions, commands and a record of clients, on real processes. Their ten scripts had one cause, but for the three that have [their own](what-a-decision-must-see.md).
+
+## How it showed
+
+- A message's `SET` or `DEL` erased a hold that its sender took after sending it.
+- A plain write that had waited in a stall, or behind reads, erased a decision that was acknowledged meanwhile: 30 of 30 times.
+- A write whose ID was 36 s old was acknowledged and never readable, because somebody had read the key with `WP.DO GET`.
+- A message's step got `STALE` because of that message's own decision.
+- After another region's loss, `recover --accept-loss` dropped every counter and list that the healthy home had made since.
+
+## Cause
+
+A result's version lay just above the one that it read, or else 30 s back. That lets a write which the home has missed win. But the guards for late writes, the rule for messages and the hiding after a loss all read a version as the time of its write. And 30 s back is above some writes that can still arrive, since an ID is good for 60 s.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Date the version by the clock | A `DEL` that another region has acknowledged loses to a result made from the deleted value. The simulator's oracle fails 10 of 2,000 schedules with it. |
+| Date it as far as the home has seen every region | Every write's version is a little older than its stamp, so a busy counter would lose most deletes. |
+| Lift it above its token | A busy session's token is the clock again. Waiting for all regions up to there costs each decision a far trip, and stops the home in a cut. |
+| Send every write of a decided key through the home | No `DEL` of such a key in a cut. Atomic writes cannot go that way, and no other region knows of a key's first decision. |
+| **Keep the version, and add a date** | |
+
+Only the first and the last were built. No single order of versions can do it. Take an ordinary write W, a later message M, and a result R that has missed both and follows M's sending. R must lose to W, W to M, and M to R.
+
+## Fix
+
+- **The version** lies 60 s below the time up to which the home has settled every region's writes, unless it read a higher one. That is below every write that can still arrive. It is above every purge line, because a replica purges only up to a time that all had reported at least 250 ms before.
+- **The date** is the version that the call would have had as a set. It is kept in the result's history. A decision that changes nothing inherits the date that it read, and one that changes only the TTL has a second date, as an ordinary value has.
+- Every guard, and the hiding after a loss, goes by the date.
+- A replica refuses a message's write, or any write whose version is over 100 ms old, if it would replace a result of a later date. It first gets a fresh report from a peer, unless its shard has never decided anything and it is up to date.
+
+A younger write is taken, and counts as made when it is logged. Otherwise a counter that changes every millisecond could never be deleted.
+
+A late decision that only adds, such as `INCR` or `RPUSH`, or that cannot change what it finds, such as `SET NX` of a held key, undoes no other decision. It is not refused, since busy machines stall often.
+
+A first version let a replica skip the report if it was under 100 ms behind. A node that resumed and read half its backlog then took an old write.
+
+## Cost
+
+- 18 to 50 bytes for each decided key. Results of earlier releases have no date, and count as made at their version.
+- On a key that decisions keep changing, a `WP.SET` or `WP.DEL` that takes over 100 ms to arrive gets `BADID`, as does one from a clock that slow. A client whose earlier copy may have landed cannot take a new ID, and fails.
+- Such an old write waits one local round trip.
+
+## What is left
+
+- A write that a replica has logged in time, but that commits late since that replica was cut off, still replaces the decisions that missed it. Its client was given no answer.
+- A write that reaches its replica in the last few milliseconds of its ID's life may lose to a result that missed it.
+- An ordinary write in another region still replaces the decisions that missed it. While both sides of a cut serve, one acknowledged call must give way: the home cannot tell that history from one without the write. Only this order loses no write.
+
+## Tests
+
+`decidedorder_test.go` in the simulator has a story for each, and `TestALossHidesAResultByItsDate` the last. Random schedules now send messages and late writes to decided keys. Without dates, 3 of 2,000 fail.

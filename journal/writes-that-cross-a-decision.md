@@ -1,0 +1,44 @@
+# Writes that cross a decision
+
+**Found by** reading, while [results were given dates](a-results-date.md). The second case was a listed limit. The simulator shows both.
+
+## How it showed
+
+- A sender stamps a message and takes a hold. A worker in another region deletes the key with the message's ID, before the hold has arrived there. The delete wins, and the seat is granted again.
+- One region sets a TTL on an ordinary value while the home makes its first `INCR`. The TTL is lost, and the counter lives for ever.
+
+## Cause
+
+No replica had both, so none could refuse either. The message's version is higher than the result's. The change of TTL has the version of the old value, which the result beats.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Compare dates in the merge | The order has a cycle, so replicas would differ by the order of arrival. |
+| Send messages' writes and changes of TTL through the home | A far trip for every one, whether or not its key is ever decided, and nothing in a cut. |
+| Let any replica log the result again | An older result could then beat a newer one. |
+| **The home writes the result again, as a batch** | |
+
+The first three were weighed on paper.
+
+## Fix
+
+A message's write has a mark in its history. A result names the ordinary value whose deadline it still has. Each of the home's replicas notes a crossing as the second of the two records arrives. From then on decisions read the result, with the missed deadline if there is one, and the next batch writes it. That happens within a heartbeat, or after 50 ms if no replica leads.
+
+A result is not brought back if an ordinary write lies between it and the message. That write was right to replace it. A deadline is not applied once a decision has set its own.
+
+## Cost
+
+Three bytes in a message's write, which also takes the slower way through the merge.
+
+## What is left
+
+- Until the new result arrives, ordinary reads show the message's write: for a few milliseconds in the home, and for a round trip or the rest of a cut elsewhere.
+- The note is only in memory, and only at the home. It is missed if the deciding replica was starting as the write arrived, if the home moves just then, or if a fill has already followed the message's delete. The message then wins, as before.
+- After a long cut, the backlog may leave out a change of TTL that the result has already replaced in its own region.
+- An ordinary write from before the message's stamp that reaches the home after the mending loses, as it does to the message.
+
+## Tests
+
+`TestDecisionsOutlastAMessageThatCrossesThem`, `TestDecisionsTakeOnAChangeOfTTLThatTheyMissed` and their neighbours. In random schedules, the oracle forbids a message to take effect after a decision that follows its sending, on keys that get no other blind write or fill. Without the notes, 3 of 2,000 schedules fail.
