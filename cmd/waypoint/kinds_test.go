@@ -17,6 +17,8 @@ import (
 
 const generation = "1799515868485096-726d695890f8b9a0:"
 
+var compressible = strings.Repeat(`{"fare":399}`, 50)
+
 // recordKind says how to make a key, and what it then is. A step is a command, or one of load, hint and absence.
 type recordKind struct {
 	steps []string
@@ -32,21 +34,24 @@ var recordKinds = map[string]recordKind{
 	"set-after-hint":  {[]string{"hint", "SET KEY w"}, "$w", "$w", "$w", false},
 	"row":             {[]string{"load v"}, "$v", "$v", "_", false},
 	"grouped":         {[]string{"load " + generation + "v"}, "$" + generation + "v", "$" + generation + "v", "_", false},
-	"touched-grouped": {[]string{"load " + generation + "v", "EXPIREAT KEY AT NX"}, "$" + generation + "v", "_", "_", true},
+	"touched-grouped": {[]string{"load " + generation + "v", "EXPIREAT KEY AT NX"}, "$" + generation + "v", "$" + generation + "v", "_", true},
+	"touched-row":     {[]string{"load v", "EXPIREAT KEY AT NX", "PERSIST KEY", "GETEX KEY EXAT AT"}, "$v", "$v", "_", true},
+	"compressed":      {[]string{"SET KEY " + compressible + " NX"}, "$" + compressible, "$" + compressible, "$" + compressible, false},
 	"hint":            {[]string{"hint"}, "$v", "_", "_", false},
 	"touched-hint":    {[]string{"hint", "EXPIREAT KEY AT NX"}, "$v", "_", "_", true},
 	"absence":         {[]string{"absence"}, "_", "_", "_", false},
+	"emptied":         {[]string{"load ", "SET KEY  XX"}, "$", "$", "$", false},
 	"deleted":         {[]string{"SET KEY v", "DEL KEY"}, "_", "_", "_", false},
 	"counter":         {[]string{"load 41", "INCR KEY"}, "$42", "$42", "$42", false},
 	"hold":            {[]string{"SET KEY " + generation + "v NX EXAT AT"}, "$" + generation + "v", "$" + generation + "v", "$" + generation + "v", true},
-	"list":            {[]string{"RPUSH KEY a b", "EXPIREAT KEY AT"}, "*[$a $b]", "", "", true},
+	"list":            {[]string{"RPUSH KEY a", "RPUSH KEY " + compressible, "EXPIREAT KEY AT"}, "*[$a $" + compressible + "]", "", "", true},
 }
 
 // makeKinds writes one key of each kind.
 func makeKinds(s *caller, c *resptest.Conn) {
 	for key, kind := range recordKinds {
 		for _, step := range kind.steps {
-			switch words := strings.Fields(step); words[0] {
+			switch words := strings.Split(step, " "); words[0] {
 			case "load":
 				s.call(c, "WP.FILL", key, words[1], "TOKEN", string(s.call(c, "WP.LOAD", key, "TOKEN")[1].Text))
 			case "absence":
@@ -80,7 +85,7 @@ func checkKinds(t *testing.T, carrier string, c *resptest.Conn, reloaded bool) {
 			expect(kind.value, "WP.READ", key, "TOKEN", "LRANGE", "0", "-1")
 			continue
 		}
-		if reloaded && key == "row" {
+		if reloaded && strings.HasSuffix(key, "row") {
 			kind.row = "_"
 		}
 		expect(kind.value, "WP.GET", key, "TOKEN")
@@ -96,7 +101,7 @@ func changeKinds(t *testing.T, carrier string, c *resptest.Conn) {
 	s := &caller{t: t, token: "new"}
 	s.call(c, "WP.SYNC", "TOKEN", "ALL")
 	for key, kind := range recordKinds {
-		if kind.row == "_" && !strings.HasPrefix(key, "touched") {
+		if kind.row == "_" {
 			s.call(c, "WP.FILL", key, "loaded", "TOKEN", string(s.call(c, "WP.LOAD", key, "TOKEN")[1].Text))
 			if got := resptest.Text(s.call(c, "WP.ROWS", key, "TOKEN")[0]); got != "$loaded" {
 				t.Errorf("after %s and a load, %s is %s", carrier, key, got)
@@ -128,9 +133,9 @@ func TestEveryKindOfRecordOutlastsEveryCarrier(t *testing.T) {
 	}
 
 	file := filepath.Join(t.TempDir(), "backup.jsonl")
-	wantOutput(t, "12 exported", "export", "--dir", first.Dir(), file)
+	wantOutput(t, "15 exported", "export", "--dir", first.Dir(), file)
 	changeKinds(t, "copies", dial(first))
-	wantOutput(t, "12 cached", "import", "--overwrite", "--dir", first.Dir(), file)
+	wantOutput(t, "15 cached", "import", "--overwrite", "--dir", first.Dir(), file)
 	s, c := &caller{t: t, token: "new"}, dial(first)
 	s.call(c, "WP.SYNC", "TOKEN", "ALL")
 	s.do(c, "DEL absence")
@@ -138,7 +143,7 @@ func TestEveryKindOfRecordOutlastsEveryCarrier(t *testing.T) {
 	checkKinds(t, "an import with --overwrite", c, true)
 
 	second := start()
-	wantOutput(t, "12 cached", "import", "--dir", second.Dir(), file)
+	wantOutput(t, "15 cached", "import", "--dir", second.Dir(), file)
 	checkKinds(t, "a restore", dial(second), false)
 	changeKinds(t, "a restore", dial(second))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/pack"
 )
 
 // decisions joins the replica to its decider, as a decider.Replica.
@@ -90,6 +91,9 @@ func (s *decisions) Read(key []byte) *decider.Reading {
 	}
 	s.found = decider.Reading{Record: k.Record, Found: k.Value.Found, Marks: rd.Reply.Marks, Past: rd.Reply.Past, Now: rd.Reply.Now, Shown: rd.Shown}
 	s.found.Record.Value, s.found.Record.Packed = s.env.Expanded(k.Record), false
+	if !mvcc.Decided(&k.Record) { // a change of its TTL may repeat it
+		s.found.Record.History = mvcc.Repeatable(k.Record, k.Entry).History
+	}
 	return &s.found
 }
 
@@ -106,6 +110,11 @@ func (s *decisions) Reflects(past *stamp.Vector) bool {
 func (s *decisions) HoldsAll(r stamp.Region) bool { return s.holdsAll(r) }
 
 func (s *decisions) Log(key []byte, record mvcc.Record, deps stamp.Vector) uint64 {
+	if !keyspace.Reserved(key) && pack.Promising(record.Value) {
+		if packed := s.env.Packer.Pack(record.Value, pack.Audience(s.regions)); packed != nil {
+			record.Value, record.Packed = packed, true
+		}
+	}
 	e := &mvcc.Entry{Deps: deps, Record: record, Homebound: true}
 	e.Own(key, record.Value)
 	s.group.coordinate(e)

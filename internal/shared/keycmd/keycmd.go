@@ -80,6 +80,8 @@ type State struct {
 	Value []byte
 	// Deadline is zero for a value with no TTL.
 	Deadline stamp.Time
+	// Replaced says of a result that a command has stored its value, and not only changed its TTL.
+	Replaced bool
 }
 
 // Call is a command with its circumstances.
@@ -129,6 +131,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	if !s.Found || s.Deadline != 0 && s.Deadline <= call.Now {
 		s = State{}
 	}
+	s.Replaced = false
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
 	r.compiling = 0
 	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
@@ -210,7 +213,7 @@ func (r *Runner) store(t Type, value []byte) {
 		r.broken = ErrLargeValue
 		return
 	}
-	r.state.Found, r.state.Type, r.state.Value, r.changed = true, t, value, true
+	r.state.Found, r.state.Type, r.state.Value, r.state.Replaced, r.changed = true, t, value, true, true
 }
 
 func (r *Runner) remove() {

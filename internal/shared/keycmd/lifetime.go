@@ -128,5 +128,7 @@ func (r *Runner) retime(l Lifetime) {
 		return
 	}
 	r.state.Deadline = r.deadlineOf(l)
+	replaced := r.state.Replaced
 	r.store(r.state.Type, r.state.Value)
+	r.state.Replaced = replaced
 }
