@@ -48,8 +48,10 @@ func (p *part) isFar() bool { return p.far.count > 0 }
 func (g *Gateway) checkFar(op *Op, set topology.RegionSet) error {
 	route := g.routeTo(set, op)
 	switch {
-	case route.count == 0:
+	case route.count == 0 && g.env.Map.Abandoned(set):
 		return errAbandoned
+	case route.count == 0:
+		return fmt.Errorf("%w the key is kept in a region that this server has yet to hear of; nothing was done", ErrTryAgain)
 	case g.env.Map.Regions[route.regions[0]].Closed:
 		return fmt.Errorf("%w the key is kept in region %s, which is being retired; nothing was done", ErrTryAgain, g.regionName(route.regions[0]))
 	case g.far.ops >= maxInFlight/4:
