@@ -83,7 +83,9 @@ func (s *shopper) step() {
 		s.decide(s.begin(look, key), t.size...)
 	case n < 75:
 		s.browse(key, t)
-	case n < 90:
+	case n < 78:
+		s.holdAmidWrites(sc.key(fmt.Sprint("berth", s.next(&s.calls))))
+	case n < 93:
 		s.holdSeat(sc.key(fmt.Sprint("seat", int64(s.now()/seatLasts))))
 	default:
 		c := s.begin(lease, sc.key("lease"))
