@@ -18,9 +18,9 @@ type fallbackLog struct {
 
 // needsCache reports whether the session's past may have a value that no database could give. A mark
 // stands for writes of which nothing is known.
-func (s *Session) needsCache() bool {
+func (c *Client) needsCache(s *Session) bool {
 	past := s.state()
-	return len(past.marks) > 0 || token.HasValues(past.text)
+	return len(c.ownMarks(past.marks)) > 0 || token.HasValues(past.text)
 }
 
 // giveUncached gives a slot its loaded row. It tells the operator, and the session, for
@@ -45,6 +45,9 @@ func (c *Client) giveUncached(ctx context.Context, s *slot, cause error) {
 // the lack of one, which the cache does not have.
 func markBypassed(ctx context.Context, key string) {
 	if session, err := SessionFrom(ctx); err == nil && !keyspace.OfGroup([]byte(key)) {
-		_ = session.Merge(token.BypassOf([]byte(key))) // it fails only if the session's own token is damaged
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		session.bypasses++
+		_ = session.mergeLocked("", token.BypassOf([]byte(key))) // it fails only if the session's own token is damaged
 	}
 }

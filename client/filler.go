@@ -95,7 +95,7 @@ func (f *filler) get(ctx context.Context) error {
 	}
 	f.dropFound()
 	switch {
-	case Retryable(err) && !session.needsCache():
+	case Retryable(err) && !f.client.needsCache(session):
 		return f.fallBack(ctx, err)
 	case err != nil || len(f.missing) == 0:
 		return err

@@ -28,14 +28,18 @@ func (c *Client) Sync(ctx context.Context) error {
 // resolveMarks comes before each call.
 func (c *Client) resolveMarks(ctx context.Context, s *Session) error {
 	s.noteClient(c)
-	marks := s.state().marks
-	if mark := c.mark.Load(); mark != nil && c.opts.SeveralClusters {
-		marks, _ = marks.Split(mark.Cluster)
-	}
-	if len(marks) == 0 {
+	if len(c.ownMarks(s.state().marks)) == 0 {
 		return nil
 	}
 	return c.sync(ctx, s)
+}
+
+// ownMarks leaves out those that are only for other clusters.
+func (c *Client) ownMarks(marks token.Marks) token.Marks {
+	if mark := c.mark.Load(); mark != nil && c.opts.SeveralClusters {
+		marks, _ = marks.Split(mark.Cluster)
+	}
+	return marks
 }
 
 func (c *Client) sync(ctx context.Context, s *Session, options ...string) error {

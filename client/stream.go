@@ -14,7 +14,10 @@ import (
 // ErrLateCall ends a stream whose session has moved on in a way that its receiver cannot learn of.
 var ErrLateCall = errors.New("waypoint: the session moved on after its stream had begun, and the receiver cannot be told")
 
-var errNoHome = errors.New("open a Waypoint client in this process")
+var (
+	errNoHome   = errors.New("open a Waypoint client in this process")
+	errBypassed = errors.New("it has since used a row that the cache did not take")
+)
 
 // Stream is one end of an exchange with another service, for middleware.
 //
@@ -48,7 +51,7 @@ func (st *Stream) Open() string {
 	for _, c := range st.homes {
 		now.marks = now.marks.With(*c.mark.Load())
 	}
-	st.header = past{text: now.text, marks: ofRegions(now.marks)}
+	st.header = past{text: now.text, marks: ofRegions(now.marks), gains: now.gains}
 	if s.Broken() {
 		return now.export() + "." + token.Broken
 	}
@@ -79,13 +82,19 @@ func (st *Stream) moved() (now past, _ bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now = s.stateLocked()
+	if now.markedAll == st.told.markedAll { // the peer has had those, and resolves them in every cluster itself
+		now.marks = ofRegions(now.marks)
+	}
 	unnamedMark := now.marked != st.told.marked && !st.header.marks.Cover(now.marks)
-	return now, st.header.text != "" && (now.text != st.told.text || unnamedMark)
+	return now, st.header.text != "" && (now.text != st.told.text || unnamedMark || now.bypasses != st.header.bypasses)
 }
 
 func (st *Stream) pin(ctx context.Context, now past) error {
 	if len(st.homes) == 0 {
 		return errNoHome
+	}
+	if now.bypasses != st.header.bypasses {
+		return errBypassed
 	}
 	for _, c := range st.homes {
 		if err := c.pin(ctx, now.export(), st.header.export()); err != nil {
@@ -153,5 +162,8 @@ func (st *Stream) fromPeer(change func()) {
 	}
 	if st.told.marked == before.marked {
 		st.told.marked = after.marked
+	}
+	if st.told.markedAll == before.markedAll {
+		st.told.markedAll = after.markedAll
 	}
 }

@@ -29,7 +29,7 @@ func isOuterCopy(r *http.Request, tokens []string) bool {
 
 // forHandler returns the request for a handler to see. It has a token even at an entry
 // point, or the service behind a proxy might start a session of its own.
-func forHandler(ctx context.Context, r *http.Request, token string, tokenless bool) *http.Request {
+func forHandler(ctx context.Context, r *http.Request, token, session string, tokenless bool) *http.Request {
 	values := []string{token + client.CopyMark}
 	if tokenless {
 		ctx = context.WithValue(ctx, tokenlessKey{}, values)
@@ -38,6 +38,6 @@ func forHandler(ctx context.Context, r *http.Request, token string, tokenless bo
 	seen.Header = make(http.Header, len(r.Header)+2)
 	maps.Copy(seen.Header, r.Header)
 	seen.Header[headerKey] = values
-	seen.Header.Set(senderKey, sender.Of(token))
+	seen.Header.Set(senderKey, sender.OfCopy(token, session))
 	return seen
 }

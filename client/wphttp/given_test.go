@@ -32,8 +32,8 @@ func TestTransportJoinsAStoredIncomingHeader(t *testing.T) {
 		response, err := wphttp.Transport{}.RoundTrip(request)
 		testutil.NoError(t, err)
 		_ = response.Body.Close()
-		if sent := response.Request.Header.Get(client.Header); strings.Contains(sent, ".") {
-			t.Errorf("sent %q, which is not one token", sent)
+		if sent := response.Request.Header.Get(client.Header); !strings.HasSuffix(sent, ".open") || strings.Count(sent, ".") != 1 {
+			t.Errorf("sent %q, which is not one token and the copy's mark", sent)
 		}
 	}
 }
@@ -44,5 +44,39 @@ func TestIncomingHeaderCanBeImportedAfterAWrite(t *testing.T) {
 		testutil.NoError(t, err)
 		testutil.NoError(t, session.MergeHeader([]string{header, header}))
 		sessiontest.Want(client.WithSession(t.Context(), session), t, 0)
+	}
+}
+
+func TestOnlyItsOwnSessionDropsTheMarkOfACopiedHeader(t *testing.T) {
+	echo := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.Header, r.Header.Get(client.Header))
+	}))
+	outbox := make(chan http.Header, 2)
+	service := serve(t, wphttp.Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		outbox <- r.Header.Clone()
+		if r.URL.Path == "/store" {
+			return
+		}
+		others, own := <-outbox, <-outbox
+		for _, c := range []struct {
+			header http.Header
+			want   string
+		}{{own, "new"}, {others, "new.open"}} {
+			request := testutil.Must(http.NewRequestWithContext(r.Context(), http.MethodGet, echo.URL, nil))
+			request.Header = c.header
+			extracted := testutil.Must(client.SessionFrom(testutil.Must(client.Extract(r.Context(), c.header)))).Export()
+			response, err := wphttp.Transport{}.RoundTrip(request)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			_ = response.Body.Close()
+			if sent := response.Header.Get(client.Header); sent != c.want || extracted != c.want {
+				t.Errorf("sent %q and extracted %q, want %q", sent, extracted, c.want)
+			}
+		}
+	}), "/"))
+	for _, path := range []string{"/store", "/send"} {
+		testutil.Must(read(t.Context(), http.DefaultTransport, service.URL+path))
 	}
 }

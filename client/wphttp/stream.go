@@ -2,7 +2,6 @@ package wphttp
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -86,9 +85,8 @@ func follow(ctx context.Context, stream *client.Stream, response *http.Response)
 type hijacked struct {
 	net.Conn
 	covered switched
-	// unsent has our fields, if the handler is to write its response's header by hand, as WebSocket libraries do.
-	unsent http.Header
-	first  sync.Once
+	writing sync.Mutex
+	unsent  *handshake // nil unless the handler has yet to write its response's header by hand
 }
 
 func takeOver(ctx context.Context, stream *client.Stream, conn net.Conn, buffered *bufio.Reader) *hijacked {
@@ -115,19 +113,18 @@ func (c *hijacked) CloseWrite() error {
 }
 
 func (c *hijacked) Write(p []byte) (int, error) {
-	whole := p
-	c.first.Do(func() { whole = withFields(p, c.unsent) })
-	n, err := c.covered.Write(whole)
-	return max(0, n-(len(whole)-len(p))), err
-}
-
-// withFields adds fields after the status line of a response that lacks the token.
-func withFields(response []byte, fields http.Header) []byte {
-	status, rest, found := bytes.Cut(response, []byte("\r\n"))
-	if !found || !bytes.HasPrefix(status, []byte("HTTP/1.")) || bytes.Contains(rest, []byte(headerKey+":")) {
-		return response
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.unsent == nil {
+		return c.covered.Write(p)
 	}
-	whole := bytes.NewBuffer(bytes.Clone(response[:len(response)-len(rest)]))
-	_ = fields.Write(whole) // a Buffer takes everything
-	return append(whole.Bytes(), rest...)
+	whole, err := c.unsent.take(p)
+	if err == nil && whole != nil {
+		c.unsent = nil
+		_, err = c.covered.Write(whole)
+	}
+	if err != nil {
+		return 0, errors.Join(err, c.Conn.Close())
+	}
+	return len(p), nil
 }

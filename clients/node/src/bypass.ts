@@ -2,7 +2,6 @@ import { createHash } from "node:crypto";
 import { hasCode } from "./errors.js";
 import { GROUP_PREFIX } from "./group.js";
 import type { Session } from "./session.js";
-import { hasValues } from "./token.js";
 
 // A session that has the database's word on a key, which the cache lacks, must not then get an older row from the cache.
 // That word may be a row that the cache did not take, or an absence that it did not. So the token gains a part, "db-" and
@@ -29,9 +28,6 @@ export class Fallbacks {
   }
 }
 
-/** Whether the session's past may have a value that no database could give. A mark stands for writes of which nothing is known. */
-export const needsCache = (session: Session): boolean => session.marks().size > 0 || session.tokens().some(hasValues);
-
 const isPart = (token: string) => /^db-[\da-f]{16}$/.test(token);
 
 /** The bits of those parts that no server has yet taken in. */
@@ -39,6 +35,7 @@ export const bypassedKeys = (tokens: readonly string[]): bigint => tokens.filter
 
 export function mark(session: Session, key: string): void {
   if (key.startsWith(GROUP_PREFIX)) return;
+  session.bypasses++;
   const parts = session.tokens().filter(isPart);
   const bit = 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64);
   const keys = bypassedKeys(parts) | bit;

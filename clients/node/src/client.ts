@@ -1,4 +1,4 @@
-import { Fallbacks, needsCache } from "./bypass.js";
+import { Fallbacks } from "./bypass.js";
 import { Decisions } from "./decisions.js";
 import { deniesWrite } from "./doubt.js";
 import { WaypointError } from "./errors.js";
@@ -287,8 +287,9 @@ export class Client extends Decisions {
       session,
       fallbacks: this.#shared.fallbacks,
       now: () => this.region.now,
+      isNeeded: () => this.#merger.needsCache(session),
       using: (other) => this.#using(other).#quick,
-      call: (name, before, after) => handle.#call(name, before, after, { quick: name === "WP.FILL" || !needsCache(session) }),
+      call: (name, before, after) => handle.#call(name, before, after, { quick: name === "WP.FILL" || !this.#merger.needsCache(session) }),
       together: (calls) => handle.#together(calls),
     };
   }
@@ -297,7 +298,7 @@ export class Client extends Decisions {
   async #together<T>(calls: ((cache: Cache) => Promise<T>)[]): Promise<T[]> {
     if (calls.length < 2) return Promise.all(calls.map((call) => call(this.#quick)));
     const { session } = this;
-    const quick = !needsCache(session);
+    const quick = !this.#merger.needsCache(session);
     const sent = await this.#merger.beforeCall(session, this.#merger.patience(quick));
     const page = Session.import(forServer(sent));
     const cache = this.#using(page).#quick;

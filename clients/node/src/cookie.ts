@@ -82,9 +82,10 @@ export class Browser {
     // Overlapping responses pick different ones, and so remove more between them.
     while (replaced.length > MAX_REMOVALS) replaced.splice(randomInt(replaced.length), 1);
     // Only a Secure cookie can come back with a POST from another site, such as a bank's. Browsers send Sec-Fetch-Site
-    // just to HTTPS and localhost, and one that refuses Secure there keeps the Lax cookie.
-    const site = this.request.headers["sec-fetch-site"];
-    const kinds = site ? ["; SameSite=Lax", CROSS_SITE] : ["; SameSite=Lax"];
+    // just to HTTPS and localhost, and one that refuses Secure there keeps the Lax cookie. A WebSocket's handshake
+    // may lack that header anywhere.
+    const { "sec-fetch-site": site, "sec-websocket-key": handshake, origin } = this.request.headers;
+    const kinds = site || (handshake && origin) ? ["; SameSite=Lax", CROSS_SITE] : ["; SameSite=Lax"];
     const set = [
       ...given.map((token) => `${PREFIX}${token}=1; Path=/; Max-Age=${SECONDS}; HttpOnly; Priority=Low`),
       ...lasting.map((mark) => `${STREAM_PREFIX}${mark}=1; Path=/; HttpOnly`),

@@ -60,7 +60,9 @@ async function exchange(cache: Handle, request: Request, options: RequestInit, s
   const { session } = cache;
   await cache.compact(session);
   const outlet = streamed && request.body ? new Outlet(session) : undefined;
-  const given = withoutCopyMarks(request.headers.get(HEADER) ?? NEW);
+  // Only the session that a header was copied from knows what the copy's mark stands for.
+  const [copy, isOwn] = [request.headers.get(HEADER) ?? NEW, request.headers.get(SENDER_HEADER) === nameOf(session)];
+  const given = isOwn ? withoutCopyMarks(copy) : copy;
   request.headers.set(HEADER, session.fork().merge(given).merge(joined([], outlet?.marks)).export());
   request.headers.set(SENDER_HEADER, nameOf(session));
   const response = await fetch(request, outlet ? ({ ...options, body: request.body!.pipeThrough(covered(outlet)), duplex: "half" } as RequestInit) : options);

@@ -38,6 +38,7 @@ export class Gate {
   /** It is set while the receiver is owed more of the stream. */
   outlet: Outlet | undefined;
   #waiting: (() => unknown)[] | undefined;
+  /** That of the writes since a batch was last passed on. */
   #length = 0;
   #takesMore = true;
   /** Whether a call is being passed on. In HTTP/2 and in Fastify's `inject`, `end` calls `write`. */
@@ -81,6 +82,7 @@ export class Gate {
   async #passAfter(first: Promise<void>, calls: (() => unknown)[]): Promise<void> {
     const waiting: typeof calls = (this.#waiting = []);
     const abort = (error: unknown) => ((this.outlet = undefined), fail(this.stream, error as Error));
+    let paused = false;
     for (let pin: Promise<void> | undefined = first; ; pin = this.outlet?.cover()) {
       if (pin) await pin.catch(abort); // the calls then send nothing, and tell their callbacks so
       try {
@@ -88,11 +90,11 @@ export class Gate {
       } catch (error) {
         abort(error);
       }
-      calls = waiting.splice(0);
+      paused ||= this.#length >= MAX_WAITING_LENGTH;
+      [calls, this.#length] = [waiting.splice(0), 0];
       if (calls.length === 0) break;
     }
-    const paused = this.#length >= MAX_WAITING_LENGTH;
-    [this.#waiting, this.#length] = [undefined, 0];
+    this.#waiting = undefined;
     if (paused && this.#takesMore) this.stream.emit("drain");
   }
 }

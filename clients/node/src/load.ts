@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Fallbacks, isMarked, mark, needsCache } from "./bypass.js";
+import { type Fallbacks, isMarked, mark } from "./bypass.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
@@ -48,6 +48,8 @@ export interface Cache {
   using(session: Session): Cache;
   /** Cluster time in milliseconds. */
   now(): number;
+  /** Whether the session's past may have a value that no database could give. */
+  isNeeded(): boolean;
   /** Runs "name before... token after..." in the session, and soon gives up on a cache that is out of reach, if it can do without. */
   call(name: string, before: (string | Buffer)[], after?: Argument[]): Promise<(Buffer | null)[]>;
   /**
@@ -149,7 +151,7 @@ export class Filler {
       await this.#read(!isMarked(this.cache.session));
       refusal = await this.#awaitTurn();
     } catch (error) {
-      if (!outOfReach(error) || needsCache(this.cache.session)) throw error;
+      if (!outOfReach(error) || this.cache.isNeeded()) throw error;
       refusal = error;
     }
     if (refusal) await this.#fallBack(refusal);

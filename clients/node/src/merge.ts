@@ -4,7 +4,7 @@ import { delayUntil } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { forServer, joined } from "./token.js";
+import { forServer, hasValues, joined, namesClusterOf } from "./token.js";
 import { type Call, traced, type Wait } from "./trace.js";
 
 /** How many tokens a session may hold before they are merged. */
@@ -43,12 +43,23 @@ export class Merger {
   /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */
   async beforeCall(session: Session, patience: Patience): Promise<string[]> {
     const marks = session.marks();
-    if (marks.size > 0) {
+    if (this.#hasOwn(marks)) {
       await this.#resolve(session, marks);
       // A sync waits for other regions, so its time does not show that the cache is silent.
       if (patience.quick) patience.deadline = this.patience(true).deadline;
     }
     return this.#few(session, patience);
+  }
+
+  /** Whether the session's past may have a value that no database could give. A mark stands for writes of which nothing is known. */
+  needsCache(session: Session): boolean {
+    return this.#hasOwn(session.marks()) || session.tokens().some(hasValues);
+  }
+
+  /** Whether any of the marks is not just for other clusters. */
+  #hasOwn(marks: ReadonlyMap<string, number>): boolean {
+    const own = this.severalClusters ? this.region.mark : undefined;
+    return own === undefined ? marks.size > 0 : [...marks.keys()].some((mark) => namesClusterOf(mark, own));
   }
 
   #resolve(session: Session, marks: ReadonlyMap<string, number>): Promise<void> {
@@ -66,7 +77,7 @@ export class Merger {
     const run = (wait?: Wait) => this.region.run("WP.SYNC", [this.join([joined(sent, marks.keys())]), ...options], undefined, false, wait, patience.deadline);
     const reply = await (this.trace ? traced(this.trace, "WP.SYNC", run) : run()).catch(failIn(session));
     session.resolved(marks);
-    session.advance(sent, String(reply));
+    session.synced(sent, String(reply));
   }
 
   async #few(session: Session, patience: Patience): Promise<string[]> {

@@ -13,14 +13,12 @@ import { copiesOf, HEADER, type Session } from "./session.js";
 import { COPY_MARK, EVERYWHERE, isRegionMark, isWhole, joined, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
 
 /**
- * It means something only to the process that made it. Middleware sends it back, which shows that the response was made
- * for this session, and is no cache's copy of another's.
+ * It means something only to the process that made it: a session's name, and as a request leaves, "+" and its number.
+ * Middleware sends it back, which shows that the response was made for this request, and is no cache's copy of another's.
  */
 export const SENDER_HEADER = "waypoint-sender";
 
 const names = new WeakMap<Session, string>();
-/** The tokens that a session had when it was named. Every request with that name covers them, even one whose response a cache repeats. */
-const first = new WeakMap<Session, string[]>();
 const named = new Map<string, WeakRef<Session>>();
 const collected = new FinalizationRegistry((name: string) => named.delete(name));
 
@@ -30,11 +28,15 @@ export function nameOf(session: Session): string {
   if (name === undefined) {
     names.set(session, (name = randomUUID()));
     named.set(name, new WeakRef(session));
-    first.set(session, session.tokens());
     collected.register(session, name);
   }
   return name;
 }
+
+/** The session that a value of SENDER_HEADER names. */
+const sessionNamed = (sender: string): Session | undefined => named.get(sender.split("+")[0]!)?.deref();
+
+let sentCount = 0;
 
 /** The values of a header, which undici gives in a list, or for HTTP/2 in an object. */
 const valuesIn = (fields: Fields | null, header = HEADER) =>
@@ -42,6 +44,8 @@ const valuesIn = (fields: Fields | null, header = HEADER) =>
 
 interface Sent {
   session: Session;
+  /** Its value of SENDER_HEADER. */
+  sender: string;
   /** Those of the session's tokens that the request had. */
   tokens: string[];
   /** It is set if the request goes on after its header. */
@@ -52,14 +56,13 @@ interface Sent {
   over?: boolean;
 }
 
-/** A proxy has no client to merge tokens, so without replacing them it would give a browser one more with each response. */
-function receive({ session, tokens, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
+/** A proxy may have no client to merge tokens, so without replacing them it would gain one with each response. */
+function receive({ session, sender, tokens, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
-  const replaces = session.inCookies && valuesIn(fields, SENDER_HEADER).includes(nameOf(session));
-  const covered = replaces ? tokens.filter((token) => first.get(session)!.includes(token)) : [];
   if (!isWhole(reply)) return; // whoever gets the response reports that
-  session.advance(covered, reply);
-  session.follow(reply, isOpen);
+  const covered = valuesIn(fields, SENDER_HEADER).includes(sender) ? tokens : [];
+  session.advance(covered, joined(reply.split(".").filter((part) => !isRegionMark(part))));
+  session.follow(reply, isOpen, outlet);
   outlet?.hear(reply);
 }
 
@@ -77,15 +80,16 @@ const sent = new WeakMap<object, Sent>();
  * @param goesOn Whether more may be sent after the header has left. A handle's `fetch` sees to that itself, and sends no copy.
  */
 function refreshed(request: object, fields: Field[], goesOn: boolean): Field[] | undefined {
-  const session = named.get(String(copiesOf(SENDER_HEADER, fields)))?.deref();
+  const session = sessionNamed(String(copiesOf(SENDER_HEADER, fields)));
   if (!session) return undefined;
   const given = copiesOf(HEADER, fields);
   const outlet = goesOn && given.some((value) => value !== withoutCopyMarks(value)) ? new Outlet(session) : undefined;
-  sent.set(request, { session, tokens: given.length > 0 ? session.tokens() : [], outlet });
+  const sender = `${nameOf(session)}+${++sentCount}`;
+  sent.set(request, { session, sender, tokens: given.length > 0 ? session.tokens() : [], outlet });
   if (given.length === 0) return undefined; // a proxy may keep the token from a third party
   const parts = new Set([session.export(), ...given.map(withoutCopyMarks), ...(outlet?.marks ?? [])].flatMap((value) => value.split(SEPARATOR)));
   parts.delete(NEW);
-  return [...fields.filter(([name]) => name.toLowerCase() !== HEADER), [HEADER, joined([...parts])]];
+  return [...fields.filter(([name]) => ![HEADER, SENDER_HEADER].includes(name.toLowerCase())), [HEADER, joined([...parts])], [SENDER_HEADER, sender]];
 }
 
 interface UndiciRequest {

@@ -4,7 +4,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { failIn } from "./merge.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { clusterOf, forServer, isMark, isRegionMark, joined, SEPARATOR } from "./token.js";
+import { clusterOf, forServer, isRegionMark, joined, SEPARATOR } from "./token.js";
 
 /** How many clusters a session may use. */
 export const MAX_CLUSTERS = 4;
@@ -29,6 +29,12 @@ function homesOf(session: Session): Home[] {
 
 const lateCall = (why: string) => new WaypointError("LATEWRITE", `the session moved on after its stream had begun, and the receiver cannot be told: ${why}`);
 
+interface Past {
+  tokens: string[];
+  marks: ReadonlyMap<string, number>;
+  marksForAll: number;
+}
+
 /** The sending end of a stream. Make it as the header leaves. */
 export class Outlet {
   /** The header's marks. */
@@ -37,21 +43,29 @@ export class Outlet {
   /** Those that the receiver renews. */
   readonly #named: readonly string[];
   readonly #header: string;
-  #pinned: { tokens: readonly string[]; marks: ReadonlyMap<string, number> };
-  /** The parts of the receiver's own header. It need not be told what it has told us. */
+  readonly #bypasses: number;
+  #pinned: Past;
+  /** The tokens in the receiver's own header. It need not be told what it has told us. */
   #heard: readonly string[] = [];
 
   constructor(private readonly session: Session) {
     this.#homes = homesOf(session);
-    this.#pinned = { tokens: session.tokens(), marks: session.marks() };
+    this.#pinned = this.#past();
+    this.#bypasses = session.bypasses;
     this.marks = [...new Set([...this.#pinned.marks.keys(), ...this.#homes.map(({ region }) => region.mark!)])];
     this.#named = this.marks.filter(isRegionMark);
     this.#header = joined(session.tokens(), this.#named);
   }
 
+  /** The session's, but for the marks that only the receiver's own stream has brought. */
+  #past(): Past {
+    const { session } = this;
+    return { tokens: session.tokens(), marks: session.marks(this), marksForAll: session.marksForAll };
+  }
+
   /** Takes the header of the response, which may come while the request goes on. */
   hear(header: string): void {
-    this.#heard = header.split(SEPARATOR).filter((part) => !isMark(part) || isRegionMark(part));
+    this.#heard = header.split(SEPARATOR);
   }
 
   /**
@@ -59,16 +73,19 @@ export class Outlet {
    * send nothing if it fails. It returns no promise unless the session has moved.
    */
   cover(): Promise<void> | undefined {
-    const [tokens, marks] = [this.session.tokens(), this.session.marks()];
-    const isCovered = ([mark, arrival]: [string, number]) => this.#named.includes(mark) || this.#heard.includes(mark) || this.#pinned.marks.get(mark) === arrival;
-    const isKnown = (token: string) => this.#pinned.tokens.includes(token) || this.#heard.includes(token);
-    return tokens.every(isKnown) && [...marks].every(isCovered) ? undefined : this.#pin(tokens, marks);
+    if (this.session.bypasses !== this.#bypasses) return Promise.reject(lateCall("it has since used a row that the cache did not take"));
+    const [past, pinned] = [this.#past(), this.#pinned];
+    const isCovered = ([mark, arrival]: [string, number]) =>
+      isRegionMark(mark) ? this.#named.includes(mark) || pinned.marks.get(mark) === arrival : past.marksForAll === pinned.marksForAll;
+    const isKnown = (token: string) => pinned.tokens.includes(token) || this.#heard.includes(token);
+    const lacking = [...past.marks].filter((entry) => !isCovered(entry)).map(([mark]) => mark);
+    return past.tokens.every(isKnown) && lacking.length === 0 ? undefined : this.#pin(past, lacking);
   }
 
-  async #pin(tokens: string[], marks: ReadonlyMap<string, number>): Promise<void> {
+  async #pin(past: Past, marks: string[]): Promise<void> {
     if (this.#homes.length === 0) throw lateCall("open a Waypoint client in this process");
-    const pins = this.#homes.map(({ region, severalClusters }) => region.run("WP.PIN", [forServer([joined(tokens, marks.keys())], severalClusters), this.#header]));
+    const pins = this.#homes.map(({ region, severalClusters }) => region.run("WP.PIN", [forServer([joined(past.tokens, marks)], severalClusters), this.#header]));
     await Promise.all(pins).catch((error: unknown) => failIn(this.session)(hasCode(error, "ERR") ? lateCall(error.message) : error));
-    this.#pinned = { tokens, marks };
+    this.#pinned = past;
   }
 }

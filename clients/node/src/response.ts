@@ -2,11 +2,12 @@
 import { type IncomingMessage, ServerResponse } from "node:http";
 import { type Browser, MAX_HEADER_CHARS } from "./cookie.js";
 import { WaypointError } from "./errors.js";
-import { type Field, type Fields, isFields, pairsOf, valuesOf } from "./fields.js";
+import { type Field, isFields, pairsOf, valuesOf } from "./fields.js";
 import { fail, Gate, isChunk } from "./gate.js";
 import { SENDER_HEADER } from "./outgoing.js";
 import { Outlet } from "./outlet.js";
 import { HEADER, type Session } from "./session.js";
+import { isRegionMark, SEPARATOR } from "./token.js";
 
 const WITHOUT_BODY = [101, 204, 304];
 
@@ -14,11 +15,14 @@ const encodingOf = (arg: unknown) => (typeof arg === "string" ? (arg as BufferEn
 
 export const bytesOf = (chunk: string | Uint8Array, encoding: unknown): Uint8Array => (typeof chunk === "string" ? Buffer.from(chunk, encodingOf(encoding)) : chunk);
 
-/** Moves the tokens among the fields, as a proxy relays them, into the session, and returns the other fields. */
-function takeTokens(fields: Fields, session: Session): Field[] {
+/** Splits the arguments of a `writeHead`, and gives the session the tokens that a proxy relays in them. */
+function headOf(args: unknown[], session: Session): Head {
+  const fields = pairsOf(args.find(isFields) ?? {});
   const isToken = ([name]: Field) => name.toLowerCase() === HEADER;
-  for (const [, value] of pairsOf(fields).filter(isToken)) for (const token of valuesOf(value)) session.relay(token);
-  return pairsOf(fields).filter((field) => !isToken(field));
+  const relayed = fields.filter(isToken).flatMap(([, value]) => valuesOf(value));
+  for (const token of relayed) session.relay(token);
+  const marks = relayed.flatMap((token) => token.split(SEPARATOR)).filter(isRegionMark);
+  return { line: args.filter((arg) => !isFields(arg)), fields: fields.filter((field) => !isToken(field)), marks };
 }
 
 /** Gives the response the fields of a `writeHead`. Node would keep only the last of a repeated one, once any header is set. */
@@ -45,6 +49,8 @@ function rehearse(response: ServerResponse, args: readonly unknown[], fields: re
 interface Head {
   line: unknown[];
   fields: Field[];
+  /** Those of a relayed stream. A cache call may resolve them before the header leaves, but the stream goes on. */
+  marks: string[];
 }
 
 /**
@@ -64,15 +70,17 @@ export function answerWithToken(request: IncomingMessage, response: ServerRespon
   /** What other middleware writes between the application's `end` and the real one, while the header can still wait. */
   const putOff: Buffer[] = [];
   const hasAllBytes = () => bytes >= Number(response.getHeader("content-length") ?? Infinity);
+  const lacksBody = (status: unknown) => request.method === "HEAD" || WITHOUT_BODY.includes(status as number);
 
-  const sendHead = ({ line, fields }: Head) => {
+  const sendHead = ({ line, fields, marks }: Head) => {
     held = undefined;
+    for (const mark of marks) session.relay(mark);
     setFields(response, fields);
     const relayed = response.getHeader(HEADER);
     if (relayed !== undefined) session.relay(String(relayed));
     // A service's caller refuses such a token, but a browser would go on without it.
     if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged"));
-    const whole = ended || hasAllBytes() || request.method === "HEAD" || WITHOUT_BODY.includes(line[0] as number);
+    const whole = ended || hasAllBytes() || lacksBody(line[0]);
     gate.outlet = whole ? undefined : new Outlet(session);
     const token = session.exportToCaller(gate.outlet?.marks);
     if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
@@ -88,7 +96,7 @@ export function answerWithToken(request: IncomingMessage, response: ServerRespon
   response.writeHead = (...args: unknown[]) => {
     if (sent) return writeHead(...args); // Node reports the mistake
     if (held) return response;
-    const head = { line: args.filter((arg) => !isFields(arg)), fields: takeTokens(args.find(isFields) ?? {}, session) };
+    const head = headOf(args, session);
     if (sending) {
       sendHead(head); // Node sends implicit headers through writeHead too
     } else {
@@ -105,11 +113,13 @@ export function answerWithToken(request: IncomingMessage, response: ServerRespon
     const send = response[method].bind(response) as (...args: unknown[]) => never;
     response[method] = (...args: unknown[]) => {
       if (isChunk(args[0])) bytes += Buffer.byteLength(args[0], encodingOf(args[1]));
-      // Such middleware may be saving to the cache, as express-session does.
-      if (method === "write" && ending && !sending && isChunk(args[0])) {
+      // In HTTP/1, Node drops the writes of a response that has no body, and keeps its header until the end.
+      const isDropped = response instanceof ServerResponse && lacksBody(held?.line[0] ?? response.statusCode);
+      // Middleware that puts the end off may be saving to the cache, as express-session does.
+      if (method === "write" && (ending || isDropped) && !sending && isChunk(args[0])) {
         if (!held) response.writeHead(response.statusCode);
         // The writer may use its buffer again once it has been called back.
-        putOff.push(Buffer.from(bytesOf(args[0], args[1])));
+        if (!isDropped) putOff.push(Buffer.from(bytesOf(args[0], args[1])));
         for (const arg of args) if (typeof arg === "function") process.nextTick(arg);
         return true as never;
       }

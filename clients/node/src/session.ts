@@ -30,10 +30,14 @@ export const copiesOf = (header: string, fields: Field[]): string[] =>
  */
 export class Session {
   readonly #tokens = new Set<string>();
-  /** The marks that are yet to be resolved, each with the number of its last arrival. */
-  readonly #marks = new Map<string, number>();
+  /** The marks that are yet to be resolved, each with the number of its last arrival from each peer, and from elsewhere. */
+  readonly #marks = new Map<string, Map<object | undefined, number>>();
   #arrivals = 0;
-  #streams: { marks: string[]; isOpen: () => boolean }[] = [];
+  #streams: { marks: string[]; isOpen: () => boolean; peer?: object }[] = [];
+  /** How many marks for every cluster have arrived. What a sync leaves of one is no new arrival. @internal */
+  marksForAll = 0;
+  /** How often it has fallen back to the database. Its token shows only the first time for each key. @internal */
+  bypasses = 0;
   /** The clients that it has used, the latest first. @internal */
   homes: readonly Home[] = [];
   /** Whether a call in the task has failed with LOST or BADTOKEN, here or in a service that it called. @internal */
@@ -95,11 +99,16 @@ export class Session {
     }
     if (hasTooManyMarks(parts)) throw new WaypointError("BADTOKEN", `the token has over ${MAX_MARKS} marks`);
     for (const part of parts) {
-      if (isMark(part)) this.#marks.set(part, ++this.#arrivals);
+      if (isMark(part)) this.#arrive(part);
       else if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
     }
     this.broken ||= parts.includes(BROKEN);
     return this;
+  }
+
+  #arrive(mark: string, peer?: object): void {
+    this.#marks.set(mark, (this.#marks.get(mark) ?? new Map()).set(peer, ++this.#arrivals));
+    if (!isRegionMark(mark)) this.marksForAll++;
   }
 
   /**
@@ -127,22 +136,35 @@ export class Session {
   /**
    * Takes note of a stream that is being received with this header. Its sender may use the cache before any of its bytes,
    * so the header's marks keep arriving until it has ended. A proxy that sent a bare copy of a header pins nothing. @internal
+   *
+   * @param peer Names the sender, if the session streams to it too.
    */
-  follow(header: string, isOpen: () => boolean): void {
+  follow(header: string, isOpen: () => boolean, peer?: object): void {
     const marks = header.endsWith(COPY_MARK) ? [EVERYWHERE] : header.split(SEPARATOR).filter(isRegionMark);
-    if (marks.length > 0) this.#streams.push({ marks, isOpen });
+    if (marks.length > 0) this.#streams.push({ marks, isOpen, peer });
   }
 
-  /** @internal */
-  marks(): ReadonlyMap<string, number> {
-    for (const { marks } of this.#streams) for (const mark of marks) this.#marks.set(mark, ++this.#arrivals);
+  /** Each with the number of its last arrival, leaving out those from one peer. @internal */
+  marks(except?: object): ReadonlyMap<string, number> {
+    for (const { marks, peer } of this.#streams) for (const mark of marks) this.#arrive(mark, peer);
     this.#streams = this.#streams.filter(({ isOpen }) => isOpen());
-    return new Map(this.#marks);
+    const last = new Map<string, number>();
+    for (const [mark, arrivals] of this.#marks) {
+      for (const [peer, arrival] of arrivals) if (!except || peer !== except) last.set(mark, Math.max(arrival, last.get(mark) ?? 0));
+    }
+    return last;
   }
 
   /** Drops the marks that a WP.SYNC was sent with. One that has come again since may stand for later writes. @internal */
   resolved(sent: ReadonlyMap<string, number>): void {
-    for (const [mark, arrival] of sent) if (this.#marks.get(mark) === arrival) this.#marks.delete(mark);
+    for (const [mark, arrival] of sent) if (Math.max(...(this.#marks.get(mark)?.values() ?? [])) === arrival) this.#marks.delete(mark);
+  }
+
+  /** `advance` for the reply to a WP.SYNC, whose marks are what is left for other clusters. @internal */
+  synced(sent: readonly string[], reply: string): void {
+    const { marksForAll } = this;
+    this.advance(sent, reply);
+    this.marksForAll = marksForAll;
   }
 
   /** Replaces the tokens that a command was sent with by that of its reply. @internal */

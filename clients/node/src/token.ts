@@ -17,6 +17,11 @@ export const isMark = (part: string): boolean => /^open(-[\w-]{10,45})?$/.test(p
 export const isRegionMark = (part: string): boolean => isMark(part) && /^open-(?!but-)/.test(part);
 export const hasTooManyMarks = (parts: string[]): boolean => parts.length > MAX_MARKS && new Set(parts.filter(isMark)).size > MAX_MARKS;
 export const clusterOf = (mark: string): string => mark.slice(0, 13);
+/** Whether a mark stands for any writes of the cluster that issued `own`. */
+export function namesClusterOf(mark: string, own: string): boolean {
+  if (isRegionMark(mark)) return clusterOf(mark) === clusterOf(own);
+  return !mark.slice("open-but-".length).match(/.{8}/g)?.includes(own.slice(5, 13));
+}
 export const withoutCopyMarks = (header: string): string => header.replace(/\.open\.new(?=,|$)/g, "");
 
 export const joined = (tokens: readonly string[], marks: Iterable<string> = []): string => [tokens.join(".") || NEW, ...marks].join(".");

@@ -5,6 +5,8 @@ import os
 import socket
 import subprocess
 import sys
+import threading
+import wsgiref.simple_server
 from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from functools import partial
@@ -14,6 +16,7 @@ from typing import Any
 import fastapi
 import httpx
 import pytest
+import werkzeug.serving
 from conftest import fails
 from fastapi.middleware.gzip import GZipMiddleware
 from fastapi.responses import FileResponse, StreamingResponse
@@ -184,3 +187,35 @@ def test_wsgi_server_that_hides_its_socket_begins_no_stream_in_http_1_0() -> Non
     start: Any = lambda *_: pytest.fail("the header has left")  # noqa: E731
     with fails("UNSUPPORTED"):
         wsgi_stream(environ, start)
+
+
+@pytest.mark.parametrize("make_server", [wsgiref.simple_server.make_server, werkzeug.serving.make_server])
+def test_stream_that_is_broken_off_has_no_orderly_end_under_a_server_without_chunks(make_server: Any) -> None:
+    with make_server("127.0.0.1", 0, wsgi_stream) as server, httpx.Client(timeout=120, trust_env=False) as caller:
+
+        def get(path: str) -> bytes:
+            (thread := threading.Thread(target=server.handle_request)).start()
+            try:
+                return caller.get(f"http://127.0.0.1:{server.server_port}{path}", headers={HEADER: "new"}).content
+            finally:
+                thread.join()
+
+        assert get("/new") == b"begun, ended"
+        with pytest.raises(httpx.TransportError):
+            get("/later")
+
+
+@pytest.mark.parametrize(("status", "headers"), [(204, {}), (200, {"content-length": "0"})])
+def test_dependency_comes_back_with_a_stream_that_has_no_body(status: int, headers: dict[str, str]) -> None:
+    async def unit_of_work() -> AsyncIterator[None]:
+        yield
+        Session.current().merge("later")
+
+    app = fastapi.FastAPI(dependencies=[fastapi.Depends(unit_of_work)])
+    app.post("/")(lambda: StreamingResponse(iter([b""]), status, headers))
+
+    async def call() -> httpx.Response:
+        async with httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(app))) as caller:
+            return await caller.post("http://service/", headers={HEADER: "new"})
+
+    assert "later" in asyncio.run(call()).headers[HEADER]

@@ -9,10 +9,13 @@ from queue import SimpleQueue
 
 import pytest
 import uvicorn
+import websockets.sync.client
 from conftest import Cluster, fails
 from test_streams import FARES, PATIENCE, refuse
+from websockets.typing import Origin
 
-from waypoint import AsyncClient, asgi
+from waypoint import HEADER, AsyncClient, Session, asgi
+from waypoint.session import Past
 from waypoint.testing import Fake
 from waypoint.websockets import connect, connect_blocking
 
@@ -97,3 +100,36 @@ def test_server_without_the_middleware_is_refused(fake: Fake) -> None:
 
     with serving(app) as uri, fails("NOTOKEN"), connect_blocking(fake.client, uri, open_timeout=PATIENCE):
         pass
+
+
+def test_mark_that_the_peer_has_named_is_pinned_only_when_it_comes_from_elsewhere(
+    fake: Fake, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def app(_: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
+        await receive()
+        await send({"type": "websocket.accept", "headers": [(HEADER.encode(), f"new.{far}".encode())]})
+        while (await receive())["type"] == "websocket.receive":
+            await send({"type": "websocket.send", "text": "done"})
+
+    async def pin(past: Past, _: str) -> None:
+        pinned.extend(past.marks)
+
+    far, pinned = "open-0000000102", list[str]()
+    monkeypatch.setattr(fake.client._commands, "pin", pin)
+    with serving(app) as uri, connect_blocking(fake.client, uri, open_timeout=PATIENCE) as connection:
+        for _ in range(2):
+            connection.send("asked")
+            connection.recv()
+        assert not pinned
+        Session.current().merge(far)
+        connection.send("asked")
+        assert pinned == [far]
+
+
+def test_cookie_comes_back_with_another_sites_post(fake: Fake) -> None:
+    with (
+        serving(asgi.Middleware(Chat(fake.async_client), ["/*"])) as uri,
+        websockets.sync.client.connect(uri, origin=Origin("https://shop.test"), open_timeout=PATIENCE) as browser,
+    ):
+        assert browser.response
+        assert any("SameSite=None" in cookie for cookie in browser.response.headers.get_all("set-cookie"))

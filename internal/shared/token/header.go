@@ -54,10 +54,18 @@ func (header Marked) Lacks(session Marked) (lacking Marks, _ error) {
 
 // CheckBypass fails if the session has bypassed the cache for a key since the header. No pin records that.
 func (header Marked) CheckBypass(session Marked) error {
-	if session.tokens[0].Bypass.Keys&^header.tokens[0].Bypass.Keys != 0 {
+	if session.tokens[0].Bypass.Keys&^header.tokens[0].Bypass.Keys != 0 || slices.ContainsFunc(session.tokens, header.predatesBypass) {
 		return fmt.Errorf("%w: it has since used a row that the cache did not take", ErrBeyondHeader)
 	}
 	return nil
+}
+
+// predatesBypass reports whether t has bypassed the cache again, perhaps for the same keys. A header
+// whose bypass has no time yet cannot show that, so clients also count their own.
+func (header Marked) predatesBypass(t Token) bool {
+	return t.Bypass.Keys != 0 && slices.ContainsFunc(header.tokens, func(h Token) bool {
+		return h.Cluster == t.Cluster && h.Bypass.At != 0 && (t.Bypass.At == 0 || t.Bypass.At > h.Bypass.At)
+	})
 }
 
 func (header Marked) has(t *Token) bool {

@@ -13,7 +13,6 @@ import threading
 import time
 
 from ._group import GROUP_PREFIX
-from ._token import has_values
 from .errors import WaypointError
 from .session import Session
 
@@ -45,11 +44,6 @@ class Fallbacks:
         )
 
 
-def needs_cache(session: Session) -> bool:
-    """Whether its past may have a value that no database could give. A mark stands for writes that are unknown."""
-    return bool(session._marks) or any(has_values(part) for token in session._branches() for part in token.split("."))
-
-
 def bypassed_keys(tokens: list[str]) -> int:
     """The bits of those parts that no server has yet taken in."""
     keys = 0
@@ -62,6 +56,7 @@ def mark(key: bytes) -> None:
     if key.startswith(GROUP_PREFIX.encode()):
         return
     session = Session.current()
+    session._bypasses += 1
     parts = list(filter(_PART.fullmatch, session._branches()))
     keys = bypassed_keys(parts) | 1 << hashlib.sha256(key).digest()[0] % 64
     session._advance(parts, f"db-{keys:016x}")

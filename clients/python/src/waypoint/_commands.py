@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from ._bypass import Fallbacks, needs_cache
+from ._bypass import Fallbacks
 from ._doubt import denies_write
 from ._group import group_key
 from ._io import Word
@@ -68,7 +68,6 @@ class Commands:
         """Stands in for an AsyncClient in code that cannot await."""
         self.run = partial(_run_traced, backend, trace)
         self._merger = Merger(backend, self.run)
-        self._last_token = NEW
 
     async def get(self, key: str) -> bytes | None:
         return (await self._call(["WP.GET", key_word(key)]))[0]
@@ -182,7 +181,13 @@ class Commands:
     ) -> list[bytes | None]:
         """Soon gives up on a cache that is out of reach, if the call can do without it."""
         session = session or Session.current()
-        return await self._call(before, after, quick=_can_give_up(before[0], session), session=session)
+        return await self._call(before, after, quick=self._can_give_up(before[0], session), session=session)
+
+    def needs_cache(self, session: Session) -> bool:
+        return self._merger.needs_cache(session)
+
+    def _can_give_up(self, name: Word, session: Session) -> bool:
+        return name == "WP.FILL" or not self.needs_cache(session)
 
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]:
         """Pipelines calls like call_quickly's. An error takes its reply's place.
@@ -195,7 +200,7 @@ class Commands:
                 return [await self.call_quickly(*command) for command in commands]
             session, page = Session.current(), Session()
             session._last_client = self
-            quick = _can_give_up(commands[0][0][0], session)
+            quick = self._can_give_up(commands[0][0][0], session)
             sent = await self._merger.before_call(session, self._merger.patience(quick))
             token = self._merger.join(sent)
             replies = await self.backend.run_all([[*before, token, *after] for before, after in commands], quick)
@@ -240,7 +245,7 @@ class Commands:
     ) -> list[bytes | None]:
         """Runs "before... token after...", by default in the current session."""
         session, patience = session or Session.current(), self._merger.patience(quick)
-        syncs = bool(session._marks)
+        syncs = self._merger.has_marks(session)
         sent = await self._merger.before_call(session, patience)
         if quick and syncs:  # the trip to a far region says nothing against the cache
             patience = self._merger.patience(quick)
@@ -254,13 +259,14 @@ class Commands:
         try:
             reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]
-            self._last_token = token = token.decode()
+            self._merger.last_token = token = token.decode()
             session._advance(sent, token)
         except BaseException as error:  # a cancellation too
             if isinstance(error, WaypointError):
                 session._note_failure(error)
             if write and write.id_micros and not (isinstance(error, WaypointError) and denies_write(error)):
-                pass_write(session, sent, write.id_micros, self._last_token if self.backend.several_clusters else None)
+                own = self._merger.last_token if self.backend.several_clusters else None
+                pass_write(session, sent, write.id_micros, own)
             raise
         await self._merger.after_call(session, patience)
         return values
@@ -270,10 +276,6 @@ def _unless_failed(reply: Any) -> Any:
     if isinstance(reply, WaypointError):
         raise reply
     return reply
-
-
-def _can_give_up(name: Word, session: Session) -> bool:
-    return name == "WP.FILL" or not needs_cache(session)
 
 
 def _identified(words: list[Word], write: Write, write_id: MessageId | None) -> tuple[list[Word], Write | None]:

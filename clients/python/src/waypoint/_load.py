@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-from ._bypass import Fallbacks, is_marked, mark, needs_cache
+from ._bypass import Fallbacks, is_marked, mark
 from ._group import GROUP_PREFIX, began, group_key, new_generation, prefix_option
 from ._io import Word
 from ._lease import PATIENCE, RENEW_EVERY, Renewer
@@ -40,6 +40,8 @@ class Cache(Protocol):
 
     backend: Backend
     fallbacks: Fallbacks
+
+    def needs_cache(self, session: Session) -> bool: ...
 
     async def call_quickly(
         self, before: Sequence[Word], after: Sequence[Word] = (), session: Session | None = None
@@ -121,7 +123,7 @@ class Filler:
             await self._read(with_values=not is_marked(Session.current()))
             refusal = await self._await_turn()
         except WaypointError as error:
-            if not error.retryable or isinstance(error, _WaitedOut) or needs_cache(Session.current()):
+            if not error.retryable or isinstance(error, _WaitedOut) or self._cache.needs_cache(Session.current()):
                 raise
             refusal = error
         if refusal:

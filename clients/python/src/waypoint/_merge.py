@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 from ._region import Backend
-from ._token import NEW
+from ._token import NEW, has_values, names_cluster_of
 from .errors import WaypointError
 from .session import Past, Session, join
 
@@ -47,6 +47,8 @@ class Merger:
         self._backend, self._run_traced = backend, run_traced
         self._turns: WeakKeyDictionary[Session, _Turns] = WeakKeyDictionary()
         self._lock = threading.Lock()
+        self.last_token = NEW
+        """That of the last reply, which names the client's cluster."""
 
     def join(self, tokens: list[str]) -> str:
         return join(tokens, self._backend.several_clusters)
@@ -61,13 +63,25 @@ class Merger:
         """A call to another service needs no cache, unless the token is too long for a header."""
         return self.patience(quick=session._count() <= _TOKENS_IN_A_HEADER)
 
+    def has_marks(self, session: Session) -> bool:
+        """Whether it has any that are not just for other clusters."""
+        if not session._marks or not self._backend.several_clusters:
+            return bool(session._marks)
+        return any(names_cluster_of(mark, self.last_token) for mark in session._past().marks)
+
+    def needs_cache(self, session: Session) -> bool:
+        """Whether its past may have a value that no database could give. A mark stands for writes that are unknown."""
+        parts = (part for token in session._branches() for part in token.split("."))
+        return self.has_marks(session) or any(map(has_values, parts))
+
     async def before_call(self, session: Session, patience: Patience) -> list[str]:
         """Returns the tokens to send."""
-        if session._marks and patience.quick:
+        syncs = self.has_marks(session)
+        if syncs and patience.quick:
             # A sync waits for other regions, so its time does not show that the cache is silent.
             await self.sync(session, self.patience(quick=False))
             patience = self.patience(quick=True)
-        elif session._marks:
+        elif syncs:
             await self.sync(session, patience)
         return await self._shorten(session, patience)
 

@@ -1,4 +1,4 @@
-"""Breaks off a response whose body ends where its connection does, as in HTTP/1.0 and under uWSGI.
+"""Breaks off a response whose body ends where its connection does, as in HTTP/1.0 and under servers without chunks.
 
 If the application only raised, the server would close the connection, and the caller would take the body for whole.
 Neither WSGI nor ASGI has a name for the connection, so such a stream begins only under a server that shows it.
@@ -21,13 +21,19 @@ from .errors import WaypointError
 Reset = Callable[[], None]
 
 
-def reset_in_wsgi(environ: Mapping[str, Any]) -> Reset | None:
+def reset_in_wsgi(environ: Mapping[str, Any], start_response: object) -> Reset | None:
     """What breaks off a stream that has no length, unless raising is enough."""
     if "uwsgi.version" in environ:
         return partial(_take_away, sys.modules["uwsgi"].connection_fd())
+    if connection := environ.get("werkzeug.socket"):  # it uses chunks only if it has threads or processes
+        return partial(_take_away, connection.fileno())
+    if str(environ.get("SERVER_SOFTWARE")).startswith("WSGIServer/"):  # wsgiref, as in Django's runserver, never does
+        if output := getattr(getattr(start_response, "__self__", None), "stdout", None):
+            return partial(_take_away, output.fileno())
+        raise _hidden()
     if environ.get("SERVER_PROTOCOL") != "HTTP/1.0":
         return None
-    if connection := environ.get("gunicorn.socket") or environ.get("werkzeug.socket"):
+    if connection := environ.get("gunicorn.socket"):
         return partial(_take_away, connection.fileno())
     raise _hidden()
 
@@ -46,8 +52,8 @@ def reset_in_asgi(scope: Mapping[str, Any], receive: object) -> Reset | None:
 def _hidden() -> WaypointError:
     return WaypointError(
         "UNSUPPORTED",
-        "an HTTP/1.0 caller could not tell if this stream were broken off, since the server or outer middleware hides "
-        "the connection; use HTTP/1.1 (in nginx, `proxy_http_version 1.1`), or set Content-Length",
+        "without chunks, a caller could not tell if this stream were broken off, since the server or outer middleware "
+        "hides the connection; use HTTP/1.1 (in nginx, `proxy_http_version 1.1`), or set Content-Length",
     )
 
 

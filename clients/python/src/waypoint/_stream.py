@@ -6,11 +6,12 @@
 """
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 from . import _homes
 from ._commands import Commands
-from ._token import ALL, COPY_MARK, NEW, SEPARATOR, is_region_mark
+from ._token import ALL, COPY_MARK, NEW, SEPARATOR, is_mark_for_all, is_region_mark
 from .errors import WaypointError
 from .session import Session
 
@@ -31,25 +32,41 @@ class Outlet:
             if mark := await _homes.mark_of(home, self._run):
                 self._homes.append(home)
                 own.append(mark)
+        self._bypasses = self._session._bypasses
         self._pinned = past = self._session._past()
         header = list(dict.fromkeys([*(past.tokens or [NEW]), *past.marks, *own]))
         self._named = [part for part in header if part != ALL]  # a receiver takes that only once
         return header
 
     def hear(self, header: str) -> Callable[[], None] | None:
-        """Takes the header of a peer that streams too, and need not be told what it has told us. See `renewer`."""
-        self._heard = [part for part in SEPARATOR.split(header) if part != ALL]
-        return renewer(self._session, header)
+        """Merges the header of a peer that streams too, and need not be told what it has told us. See `renewer`."""
+        self._heard = SEPARATOR.split(header)
+        self._from_peer(partial(self._session._relay, header))
+        renew = renewer(self._session, header)
+        return partial(self._from_peer, renew) if renew else None
+
+    def _from_peer(self, merge: Callable[[], None]) -> None:
+        """The same mark from anywhere else stands for writes that the peer may lack."""
+        with self._session._lock:
+            had_all = self._pinned.mark_merges == self._session._mark_merges
+            merge()
+            if had_all and self._pinned.marks_for_all == self._session._marks_for_all:
+                self._pinned = self._pinned._replace(mark_merges=self._session._mark_merges)
 
     async def settle(self) -> None:
         """Comes before each later piece is sent, and before the end. Once it has failed, nothing more may be."""
         if self._failure:
             raise self._failure
-        past = self._session._past()
-        new_marks = past.mark_merges != self._pinned.mark_merges and {*past.marks} - {*self._named, *self._heard}
-        if {*past.tokens} <= {*self._pinned.tokens, *self._heard} and not new_marks:
+        with self._session._lock:
+            past, pinned, bypassed = self._session._past(), self._pinned, self._session._bypasses != self._bypasses
+        if past.marks_for_all == pinned.marks_for_all:  # the receiver has had those, and resolves them itself
+            past = past._replace(marks=[mark for mark in past.marks if not is_mark_for_all(mark)])
+        new_marks = past.mark_merges != pinned.mark_merges and {*past.marks} - {*self._named}
+        if {*past.tokens} <= {*pinned.tokens, *self._heard} and not new_marks and not bypassed:
             return
         try:
+            if bypassed:
+                raise WaypointError("ERR", "it has since used a row that the cache did not take")
             if not self._homes:
                 raise WaypointError("UNAVAILABLE", "open a Waypoint client in this process that can reach its region")
             for home in self._homes:

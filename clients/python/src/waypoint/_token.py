@@ -9,6 +9,7 @@ BROKEN = "broken"
 """Joined to a response's token once servers have refused the session for good."""
 ALL = "open"
 """The mark of every region. A session with a mark syncs with its region before the next cache call."""
+_ALL_BUT = f"{ALL}-but-"  # begins what is left of that once some clusters have resolved it
 COPY_MARK = f".{ALL}.{NEW}"
 """Ends a header that a Go or Node.js proxy has merely copied."""
 MAX_MARKS = 64
@@ -59,6 +60,20 @@ def is_mark(part: str) -> bool:
 
 def is_region_mark(part: str) -> bool:
     return part.startswith("open-")
+
+
+def is_mark_for_all(part: str) -> bool:
+    return part == ALL or part.startswith(_ALL_BUT)
+
+
+def names_cluster_of(mark: str, token: str) -> bool:
+    """Whether a mark may stand for writes of the cluster that gave a token."""
+    if not token.startswith(("A", "d")) or not _SEALED.match(token):
+        return True
+    cluster = base64.urlsafe_b64decode(token[:8])[4:0:-1].hex()
+    if is_mark_for_all(mark):
+        return cluster not in re.findall(".{8}", mark[len(_ALL_BUT) :])
+    return cluster_of(mark) == f"{ALL}-{cluster}"
 
 
 def cluster_of(mark: str) -> str:

@@ -73,7 +73,9 @@ class Middleware:
             exchange = None if is_inner_layer(token, tokenless) else Exchange(method, token, tokenless, sender)
             if exchange and self._cookies:
                 cookies = ";".join(copies_of("cookie", headers))
-                exchange.accept_cookies(cookies, fields.get("sec-fetch-site"), self._domain)
+                # A browser's handshake may lack Sec-Fetch-Site even on HTTPS.
+                unsaid = "unknown" if scope["type"] == "websocket" and "origin" in fields else None
+                exchange.accept_cookies(cookies, fields.get("sec-fetch-site", unsaid), self._domain)
         except WaypointError as error:
             if scope["type"] == "websocket":
                 await send({"type": "websocket.close", "code": 1008, "reason": error.code})
@@ -164,11 +166,17 @@ class _Response:
 
     async def _send_part(self, message: Message) -> None:
         part = message.get("body", b"")
+        if self._held and not part and self._is_bodiless(self._held):
+            return  # the header would be the whole response
         fits = len(self._parts) + len(part) < self._route.whole_bytes
         if self._held and fits and not self._in_background and self._route.is_unfinished():
             self._parts += part
         else:
             await self._stream(message)
+
+    @staticmethod
+    def _is_bodiless(start: Message) -> bool:
+        return start["status"] in (204, 304) or content_length(_decode(start["headers"])) == 0
 
     async def _stream(self, message: Message) -> None:
         await self._release(streaming=True)

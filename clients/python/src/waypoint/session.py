@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple, Self
 
 from . import _exit, _scope
-from ._token import BROKEN, MAX_MARKS, NEW, SEPARATOR, is_mark
+from ._token import BROKEN, MAX_MARKS, NEW, SEPARATOR, is_mark, is_mark_for_all
 from .errors import WaypointError
 
 if TYPE_CHECKING:
@@ -27,6 +27,7 @@ class Past(NamedTuple):
     tokens: list[str]
     marks: list[str]
     mark_merges: int
+    marks_for_all: int
 
 
 class Session:
@@ -44,6 +45,8 @@ class Session:
         self._tokens: dict[str, None] = {}  # an ordered set
         self._marks: dict[str, None] = {}  # of the regions that it must sync with before its next call
         self._mark_merges = 0  # how many merges have brought any
+        self._marks_for_all = 0  # how many have brought one for every cluster
+        self._bypasses = 0  # its fallbacks to the database; its token shows only the first for each key
         self._last_client: Commands | None = None
         self._scopes: set[_scope.Scope] = set()  # its open `with` statements
         self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
@@ -117,6 +120,7 @@ class Session:
         with self._lock:
             self._tokens.update(added)
             self._mark_merges += bool(marks)
+            self._marks_for_all += any(map(is_mark_for_all, marks))
             self._marks.update(marks)
             self._broken |= BROKEN in parts
 
@@ -140,7 +144,7 @@ class Session:
 
     def _past(self) -> Past:
         with self._lock:
-            return Past(list(self._tokens), list(self._marks), self._mark_merges)
+            return Past(list(self._tokens), list(self._marks), self._mark_merges, self._marks_for_all)
 
     def _synced(self, sent: Past, reply: str) -> None:
         """Takes the reply to WP.SYNC. A mark that has come since may stand for later writes, so then all stay."""

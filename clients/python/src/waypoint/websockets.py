@@ -17,7 +17,7 @@ from ._http import Call
 from ._io import finish
 from .client import AsyncClient, Client
 from .errors import WaypointError
-from .session import token_in
+from .session import Session, token_in
 
 _WHOLE = (str, bytes, bytearray, memoryview)
 
@@ -66,14 +66,15 @@ class _Carrier:
         """Comes as each response or frame arrives, before the application can have it."""
         if isinstance(event, Response):
             self._reply = token_in(event.headers.raw_items())
-            if self._reply is not None:
+            if self._reply is not None and event.status_code == 101:
+                self._renew = self._outlet.hear(self._reply)
+            elif self._reply is not None:
                 self._session._relay(self._reply)
-                self._renew = self._outlet.hear(self._reply) if event.status_code == 101 else None
         elif self._renew:
             self._renew()
 
     def check(self) -> None:
-        self._session.merge(self._reply)
+        Session.from_token(self._reply)
 
     async def closing(self, code: int, reason: str) -> tuple[int, str]:
         """An orderly end tells the peer that it has seen everything."""

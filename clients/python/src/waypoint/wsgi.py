@@ -162,7 +162,7 @@ class _Response:
         streams_by = None if whole or first_bytes >= self._bytes_left else _homes.blocking
         headers = finish(self._exchange.response_headers(int(status[:3]), headers, streams_by))
         if self._exchange.streams and length is None:
-            self._reset = reset_in_wsgi(self._environ)
+            self._reset = reset_in_wsgi(self._environ, self._start_response)
         self._write = self._start_response(status, headers)
         self._released = True
 

@@ -1,0 +1,104 @@
+// Paths on which a mark, or a token, could be dropped. The fake shows a receiver only what its sender has pinned.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingMessage } from "node:http";
+import type { AddressInfo } from "node:net";
+import { Writable } from "node:stream";
+import { test, type TestContext } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
+import { WebSocket, WebSocketServer } from "ws";
+import { Gate, MAX_WAITING_LENGTH } from "../src/gate.js";
+import { FakeClient, type Handle, HEADER, middleware, requestHeaders, Session } from "../src/index.js";
+import { Outlet } from "../src/outlet.js";
+import { serve, service, signal } from "./serve.js";
+
+const FAR_MARK = "open-0000000102";
+
+function open(t: TestContext): FakeClient {
+  const client = new FakeClient();
+  t.after(() => client.close());
+  return client;
+}
+
+async function sockets(t: TestContext, cache: Handle, accept: (request: IncomingMessage) => unknown = () => {}): Promise<string> {
+  const [carry, sockets, server] = [middleware({ cache, isEntryPoint: () => true }), new WebSocketServer({ noServer: true }), createServer().listen(0, "127.0.0.1")];
+  server.on("upgrade", (request, socket, head) => carry.upgrade(request, socket, () => (accept(request), sockets.handleUpgrade(request, socket, head, (ws) => ws.on("message", () => ws.send(""))))));
+  await once(server, "listening");
+  t.after(() => server.close());
+  return `ws://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("a mark that a WebSocket's peer has named is pinned only when it comes from elsewhere", async (t) => {
+  const [client, session] = [open(t), new Session()];
+  const url = await sockets(t, client, ({ cache }) => cache.session.merge(FAR_MARK));
+  const commands: string[] = [];
+  t.mock.method(Reflect.get(client, "region"), "run", async (name: string, [token]: string[]) => commands.push(`${name} ${token}`));
+  const socket = new WebSocket(url, { headers: requestHeaders(client.using(session).session) });
+  t.after(() => socket.terminate());
+  await once(socket, "open");
+  const pinned = async () => (socket.send(""), await once(socket, "message"), commands.some((command) => command.startsWith("WP.PIN") && command.includes(FAR_MARK)));
+  assert.equal(await pinned(), false);
+  session.merge(FAR_MARK);
+  assert.equal(await pinned(), true);
+});
+
+test("a WebSocket's cookie comes back with another site's POST", async (t) => {
+  const socket = new WebSocket(await sockets(t, open(t)), { origin: "https://shop.test" });
+  t.after(() => socket.on("error", () => {}).terminate());
+  const [{ headers }] = (await once(socket, "upgrade")) as [IncomingMessage];
+  assert.match(String(headers["set-cookie"]), /wp-stream\.[^,]*SameSite=None/);
+});
+
+test("a relayed stream's mark outlasts a sync before its header leaves", async (t) => {
+  const url = await service(t, open(t), ({ cache: { session } }, response) => {
+    response.writeHead(200, { [HEADER]: `new.${FAR_MARK}` });
+    session.resolved(session.marks());
+    response.write("relayed");
+    response.end();
+  });
+  assert.ok((await fetch(url)).headers.get(HEADER)!.includes(FAR_MARK));
+});
+
+test("an answer to HEAD has a write from between its handler's write and end", async (t) => {
+  const client = open(t);
+  const url = await service(t, client, async ({ cache }, response) => (response.write("quoting"), await cache.set("fare", "399"), response.end()));
+  const cache = client.using(new Session());
+  await cache.fetch(url, { method: "HEAD" });
+  assert.equal(String(await cache.get("fare")), "399");
+});
+
+test("a token does not grow with each call that forwards the request's headers", async (t) => {
+  const client = open(t);
+  const callee = await service(t, client, async ({ cache }, response) => (await cache.set("quote", "399"), response.end()));
+  const url = await service(t, client, async ({ headers, cache }, response) => {
+    for (let i = 0; i < 5; i++) await fetch(callee, { headers: headers as Record<string, string> });
+    response.end(cache.session.export());
+  });
+  const token = await (await client.using(new Session()).fetch(url)).text();
+  assert.deepEqual([token.includes("."), String(await client.using(Session.import(token)).get("quote"))], [false, "399"]);
+});
+
+test("only its own session drops the mark of a copied header", async (t) => {
+  const [client, url] = [open(t), await serve(t, ({ headers }, response) => response.setHeader(HEADER, "new").end(headers[HEADER]))];
+  const [own, other] = [new Session(), new Session()];
+  const sentBy = async (session: Session) => (await client.using(session).fetch(url, { headers: requestHeaders(own) })).text();
+  assert.deepEqual([await sentBy(own), await sentBy(other)], ["new", "open"]);
+});
+
+// Compression hides the gate's "drain" from the writer, and calls it only if its own buffer has filled.
+test("a writer is told to pause only for what is still waiting", async () => {
+  const [stream, pins] = [new Writable({ write: (_, __, done) => done() }), [] as (() => void)[]];
+  const cover = () => {
+    const pin = signal();
+    pins.push(pin.resolve);
+    return pin.promise;
+  };
+  new Gate(stream).outlet = Object.assign(new Outlet(new Session()), { cover });
+  const piece = Buffer.alloc(MAX_WAITING_LENGTH / 8);
+  stream.write(piece);
+  for (let i = 0; i < 16; i++) {
+    assert.ok(stream.write(piece));
+    pins.shift()!();
+    await turn();
+  }
+});
