@@ -11,6 +11,7 @@ import (
 
 // end is called as the handler returns. It aborts a stream that cannot be covered.
 func (r *reply) end() {
+	r.unanswered = !r.released() && r.header == nil
 	r.release(atEnd)
 	ctx, err := r.request.Context(), r.cover()
 	if err == nil || ctx.Value(http.ServerContextKey) == nil { // with no server, a test records the response
@@ -25,6 +26,19 @@ func (r *reply) end() {
 		reset(controller)
 	}
 	runtime.Goexit() // net/http takes it as it does ErrAbortHandler, but no middleware can recover from it
+}
+
+// refresh comes before a response that begins once the handler has returned, as from Echo's error
+// handler. The header has yet to leave, so it gets the token as it stands now.
+func (r *reply) refresh() {
+	if !r.unanswered {
+		return
+	}
+	live := r.w.Header()
+	live["Set-Cookie"], live[headerKey] = without(live["Set-Cookie"], r.cookies), without(live[headerKey], []string{r.sentToken})
+	live.Del(senderKey)
+	r.unanswered, r.sentToken = false, ""
+	r.release(atEnd)
 }
 
 // reset is for HTTP/1.0, where closing the connection would end the body cleanly.

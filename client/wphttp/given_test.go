@@ -80,3 +80,22 @@ func TestOnlyItsOwnSessionDropsTheMarkOfACopiedHeader(t *testing.T) {
 		testutil.Must(read(t.Context(), http.DefaultTransport, service.URL+path))
 	}
 }
+
+// Echo calls its error handler once all middleware has returned, with the innermost request and writer.
+func TestAnAnswerAfterTheHandlerHasTheLatestToken(t *testing.T) {
+	server := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wphttp.Handler(http.HandlerFunc(func(inner http.ResponseWriter, seen *http.Request) {
+			w, r = inner, seen
+			sessiontest.Write(seen.Context(), t, 1)
+		}), "/").ServeHTTP(w, r)
+		sessiontest.Write(r.Context(), t, 2)
+		w.WriteHeader(http.StatusConflict)
+	}))
+	response, err := http.DefaultTransport.RoundTrip(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)))
+	testutil.NoError(t, err)
+	defer response.Body.Close()
+	sessiontest.Want(testutil.Must(client.Extract(t.Context(), response.Header)), t, 1, 2)
+	if cookies := response.Cookies(); len(cookies) != 1 || cookies[0].Name != "wp."+response.Header.Get(client.Header) {
+		t.Errorf("got the cookies %v", cookies)
+	}
+}

@@ -1,6 +1,7 @@
 package wphttp_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -49,5 +50,18 @@ func TestAWebSocketsCookieComesBackWithAnotherSitesPost(t *testing.T) {
 	newFares(t)
 	if cookies := cookiesOfAHandshake(t, accepting()); !strings.Contains(cookies, "SameSite=None") {
 		t.Errorf("got %q", cookies)
+	}
+}
+
+func TestASwitchWithoutATokenIsRefused(t *testing.T) {
+	_, ctx := newFares(t)
+	request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, serve(t, accepting()).URL, nil))
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}
+	response, err := wphttp.Transport{}.RoundTrip(request)
+	if err == nil {
+		_ = response.Body.Close()
+	}
+	if !errors.Is(err, client.ErrNoToken) {
+		t.Errorf("got %v", err)
 	}
 }

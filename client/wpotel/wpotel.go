@@ -14,6 +14,7 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/internal/damaged"
 )
 
 // Baggage takes the place of propagation.Baggage. It carries the same members,
@@ -59,7 +60,8 @@ func (b Baggage) Inject(ctx context.Context, carrier propagation.TextMapCarrier)
 // Extract reads the baggage and continues its session. Inside wphttp or wpgrpc,
 // the token joins the request's session, and may be missing. If it is bad, or
 // missing elsewhere, the context has no session, so cache calls fail with
-// client.ErrNoSession instead of reading stale data.
+// client.ErrNoSession instead of reading stale data. Middleware further in refuses
+// a request whose token was bad.
 func (b Baggage) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
 	ctx = b.Baggage.Extract(ctx, carrier)
 	tokens := tokensIn(carrier)
@@ -67,6 +69,9 @@ func (b Baggage) Extract(ctx context.Context, carrier propagation.TextMapCarrier
 		return ctx
 	}
 	continued, err := client.Extract(ctx, client.MapCarrier{client.Header: strings.Join(tokens, ".")})
+	if err != nil && len(tokens) > 0 {
+		ctx = damaged.With(ctx, err)
+	}
 	if err != nil {
 		return client.WithSession(ctx, nil)
 	}

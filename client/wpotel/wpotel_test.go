@@ -115,3 +115,12 @@ func TestTokensAreFoundBeyondTheLimits(t *testing.T) {
 	header := http.Header{"Baggage": {members(100, 100) + ", waypoint-token = " + tokens[0] + ";property", "waypoint-token=" + tokens[1]}}
 	sessiontest.Want(wpotel.Baggage{}.Extract(t.Context(), propagation.HeaderCarrier(header)), t, 0, 1)
 }
+
+func TestBadTokenStartsNoSessionAtAnEntryPoint(t *testing.T) {
+	request, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), httptest.NewRecorder()
+	request.Header.Set("baggage", "waypoint-token=junk")
+	extracting(wphttp.Handler(http.NotFoundHandler(), "/")).ServeHTTP(w, request)
+	if w.Code != http.StatusBadRequest {
+		t.Errorf("got %d", w.Code)
+	}
+}

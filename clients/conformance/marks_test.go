@@ -18,6 +18,7 @@ func init() {
 	addStory("a second fallback for a key ends a stream", secondFallback)
 	addStory("what a sync leaves for other clusters ends no stream", markForOtherClusters)
 	addStory("warming waits for its group's generation", warmingAfterRefusals)
+	addStory("a script may return a long status", longStatus)
 }
 
 // stream returns all of a response, or the error that broke it off.
@@ -75,4 +76,9 @@ func warmingAfterRefusals(s *stage) {
 	s.want("cached", patient, s.row("fare", group, "cached 1", "cached 1"))
 	s.want("1/0", refusing, step{Op: "warm", Keys: []string{s.key("fare")}, Group: group, URL: url})
 	s.want("cached", patient, s.row("fare", group, "loaded 1", "loaded 1"))
+}
+
+func longStatus(s *stage) {
+	quoted := strings.Repeat("x", 200_000)
+	s.want(quoted, s.east, step{Op: "decide", Value: "eval", Key: s.key("k"), Args: []string{"return {ok=ARGV[1]}", quoted}})
 }

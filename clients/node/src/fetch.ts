@@ -1,5 +1,5 @@
 import type { Handle } from "./client.js";
-import { nameOf, SENDER_HEADER } from "./outgoing.js";
+import { nameOf, SENDER_HEADER, sessionNamed } from "./outgoing.js";
 import { Outlet } from "./outlet.js";
 import { HEADER } from "./session.js";
 import { joined, NEW, withoutCopyMarks } from "./token.js";
@@ -61,7 +61,7 @@ async function exchange(cache: Handle, request: Request, options: RequestInit, s
   await cache.compact(session);
   const outlet = streamed && request.body ? new Outlet(session) : undefined;
   // Only the session that a header was copied from knows what the copy's mark stands for.
-  const [copy, isOwn] = [request.headers.get(HEADER) ?? NEW, request.headers.get(SENDER_HEADER) === nameOf(session)];
+  const [copy, isOwn] = [request.headers.get(HEADER) ?? NEW, sessionNamed(request.headers.get(SENDER_HEADER) ?? "") === session];
   const given = isOwn ? withoutCopyMarks(copy) : copy;
   request.headers.set(HEADER, session.fork().merge(given).merge(joined([], outlet?.marks)).export());
   request.headers.set(SENDER_HEADER, nameOf(session));

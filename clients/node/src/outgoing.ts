@@ -7,7 +7,7 @@ import { ClientRequest, type IncomingMessage } from "node:http";
 import { type Duplex, pipeline, type Readable, Transform } from "node:stream";
 import { WaypointError } from "./errors.js";
 import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
-import { around, Gate } from "./gate.js";
+import { around, fail, Gate } from "./gate.js";
 import { Outlet } from "./outlet.js";
 import { copiesOf, HEADER, type Session } from "./session.js";
 import { COPY_MARK, EVERYWHERE, isRegionMark, isWhole, joined, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
@@ -34,8 +34,9 @@ export function nameOf(session: Session): string {
 }
 
 /** The session that a value of SENDER_HEADER names. */
-const sessionNamed = (sender: string): Session | undefined => named.get(sender.split("+")[0]!)?.deref();
+export const sessionNamed = (sender: string): Session | undefined => named.get(sender.split("+")[0]!)?.deref();
 
+const OWN_REQUEST = "+own";
 let sentCount = 0;
 
 /** The values of a header, which undici gives in a list, or for HTTP/2 in an object. */
@@ -46,6 +47,8 @@ interface Sent {
   session: Session;
   /** Its value of SENDER_HEADER. */
   sender: string;
+  /** A proxy's callee need not carry the token, but one that is given `requestHeaders` must. */
+  demandsToken: boolean;
   /** Those of the session's tokens that the request had. */
   tokens: string[];
   /** It is set if the request goes on after its header. */
@@ -66,10 +69,19 @@ function receive({ session, sender, tokens, outlet }: Sent, fields: Fields, isOp
   outlet?.hear(reply);
 }
 
-/** After a switch of protocols, as to a WebSocket, the socket is a stream in both directions. */
-function receiveSwitch(from: Sent, fields: Fields, socket: Duplex): void {
+/**
+ * After a switch of protocols, as to a WebSocket, the socket is a stream in both directions. If its server owes a token and
+ * gives none, this closes it and returns the error.
+ */
+function receiveSwitch(from: Sent, fields: Fields, socket: Duplex): Error | undefined {
+  if (from.demandsToken && !isWhole(valuesIn(fields).join("."))) {
+    const error = new WaypointError("NOTOKEN", `the server switched protocols without a good ${HEADER} header`);
+    fail(socket, error);
+    return error;
+  }
   receive(from, fields, () => !socket.destroyed);
   new Gate(socket).outlet = from.outlet;
+  return undefined;
 }
 
 const sent = new WeakMap<object, Sent>();
@@ -80,12 +92,13 @@ const sent = new WeakMap<object, Sent>();
  * @param goesOn Whether more may be sent after the header has left. A handle's `fetch` sees to that itself, and sends no copy.
  */
 function refreshed(request: object, fields: Field[], goesOn: boolean): Field[] | undefined {
-  const session = sessionNamed(String(copiesOf(SENDER_HEADER, fields)));
+  const name = String(copiesOf(SENDER_HEADER, fields));
+  const session = sessionNamed(name);
   if (!session) return undefined;
   const given = copiesOf(HEADER, fields);
   const outlet = goesOn && given.some((value) => value !== withoutCopyMarks(value)) ? new Outlet(session) : undefined;
   const sender = `${nameOf(session)}+${++sentCount}`;
-  sent.set(request, { session, sender, tokens: given.length > 0 ? session.tokens() : [], outlet });
+  sent.set(request, { session, sender, demandsToken: name.endsWith(OWN_REQUEST), tokens: given.length > 0 ? session.tokens() : [], outlet });
   if (given.length === 0) return undefined; // a proxy may keep the token from a third party
   const parts = new Set([session.export(), ...given.map(withoutCopyMarks), ...(outlet?.marks ?? [])].flatMap((value) => value.split(SEPARATOR)));
   parts.delete(NEW);
@@ -191,8 +204,8 @@ export function watchRequests(): void {
     if (!switches || !from) return;
     // Node does not publish such a response, and a listener would keep it from closing the socket.
     around(this, "emit", (emit, [event, response, socket]) => {
-      if (event === "upgrade") receiveSwitch(from, (response as IncomingMessage).rawHeaders, socket as Duplex);
-      return emit();
+      const error = event === "upgrade" && receiveSwitch(from, (response as IncomingMessage).rawHeaders, socket as Duplex);
+      return error ? this.emit("error", error) : emit();
     });
   };
 }
@@ -209,5 +222,5 @@ subscribe("http.client.response.finish", (message) => {
  */
 export function requestHeaders(session: Session): Record<string, string> {
   watchRequests();
-  return { [HEADER]: session.export() + COPY_MARK, [SENDER_HEADER]: nameOf(session) };
+  return { [HEADER]: session.export() + COPY_MARK, [SENDER_HEADER]: nameOf(session) + OWN_REQUEST };
 }

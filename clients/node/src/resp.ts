@@ -5,7 +5,8 @@ export type Argument = string | number | Buffer;
 /** A string is a status, such as OK. Tokens and values are Buffers. An integer is a bigint only if a number cannot hold it. */
 export type Reply = Buffer | string | number | bigint | null | WaypointError | Reply[];
 
-const MAX_LINE = 64 << 10;
+/** A script's status or error may have 2 MiB. */
+const MAX_LINE = 3 << 20;
 /** No read returns more. */
 const MAX_LENGTH = 64 << 20;
 const MAX_DEPTH = 16;

@@ -102,3 +102,12 @@ test("a writer is told to pause only for what is still waiting", async () => {
     await turn();
   }
 });
+
+test("a WebSocket whose server sends no token is refused", async (t) => {
+  t.mock.method(process, "emitWarning", () => {});
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  await once(server, "listening");
+  const socket = new WebSocket(`ws://127.0.0.1:${(server.address() as AddressInfo).port}`, { headers: requestHeaders(new Session()) });
+  t.after(() => (socket.terminate(), server.close()));
+  await assert.rejects(once(socket, "open"), { code: "NOTOKEN" });
+});

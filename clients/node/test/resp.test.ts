@@ -15,7 +15,7 @@ test("replies are the same however the stream is cut", () => {
 
 test("what is not RESP is refused", () => {
   for (const text of [
-    ...["HTTP/1.1 400 Bad Request\r\n", "\r\n", "+OK\n", "+".repeat(100_000), "*1\r\n".repeat(100_000)],
+    ...["HTTP/1.1 400 Bad Request\r\n", "\r\n", "+OK\n", "+".repeat(3 << 20), "*1\r\n".repeat(100_000)],
     ...["$many\r\n", "$\r\n", "$0x1\r\na\r\n", "$0_1\r\na\r\n", "$-2\r\n", "*-2\r\n", ":1.5\r\n"],
     ...["$1\r\n399", "$99999999999\r\n", "*99999999999\r\n"],
   ]) {

@@ -37,7 +37,7 @@ def test_replies_are_the_same_however_the_stream_is_cut() -> None:
 
 
 MALFORMED = [
-    *(b"HTTP/1.1 400 Bad Request\r\n", b"\r\n", b"+" * 100_000, b"*1\r\n" * 100_000),
+    *(b"HTTP/1.1 400 Bad Request\r\n", b"\r\n", b"+" * (3 << 20), b"*1\r\n" * 100_000),
     *(b"$many\r\n", b"$\r\n", b"$0x1\r\na\r\n", b"$0_1\r\na\r\n", b"$-2\r\n", b"*-2\r\n", b":1.5\r\n"),
     *(b"$1\r\n399\r\n", b"$99999999999\r\n", b"*99999999999\r\n"),
 ]

@@ -13,8 +13,9 @@ from typing import Any
 import pytest
 from conftest import Cluster
 
-from waypoint import AsyncClient, Client, Session, _asyncio, _blocking, _connection, _resolver, _resp, _scope
+from waypoint import AsyncClient, Client, Session, _asyncio, _blocking, _connection, _lease, _resolver, _resp, _scope
 from waypoint import session as sessions
+from waypoint._io import finish
 from waypoint.testing import Fake
 
 pytestmark = pytest.mark.filterwarnings("ignore")  # of coroutines that never began
@@ -164,3 +165,14 @@ def test_interrupted_lookup_holds_up_no_other_thread() -> None:
         (other := threading.Thread(target=lookup.result, daemon=True)).start()
         other.join(30)
         assert not other.is_alive()
+
+
+def test_lease_is_not_renewed_once_the_start_of_its_renewals_is_interrupted() -> None:
+    def start(renew: _lease.Renew) -> Callable[[], object]:
+        renewals.append(renew)
+        raise TimeIsUp
+
+    renewals, commands = list[_lease.Renew](), Fake().client._commands
+    with Session(), pytest.raises(TimeIsUp):
+        finish(commands.get_or_load("fare", pytest.fail, None, start))
+    assert finish(renewals[0]()) is False

@@ -99,11 +99,15 @@ class Exchange:
         self._browser: Browser | None = None
         self._method, self._sender = method, sender
         self._outlet: Outlet | None = None
+        self._callers = {*self.session.export().split(".")}  # the parts that its caller has
+        self.header_is_dropped = False
+        """Whether the response has begun, with no way to carry a token."""
 
     def accept_cookies(self, cookies: str, site: str | None, domain: str) -> None:
         """Takes a caller that sent no token for a browser. It fails with BADTOKEN if the request is to be refused."""
         if self._may_be_browser:
             self._browser = Browser(self.session, self._method, cookies, site, domain)
+            self._callers = {*self.session.export().split(".")}
 
     async def response_headers(
         self, status: int, headers: Iterable[tuple[str, str]], streams_by: _homes.Runner | None
@@ -140,6 +144,15 @@ class Exchange:
         """Comes before each piece of the body that follows its header, and before its end."""
         if self._outlet:
             await self._outlet.settle()
+        elif self.header_is_dropped and (self._browser or self._token is not None) and self._has_moved():
+            raise WaypointError(
+                "LATEWRITE",
+                "the session has moved on, and this server drops the headers of websocket.accept, so its caller cannot "
+                "be told; use uvicorn or Hypercorn, or make the calls in a fork of the session",
+            )
+
+    def _has_moved(self) -> bool:
+        return not {*self.session.export().split(".")} <= self._callers
 
     def owes_token(self) -> bool:
         """Whether the caller would miss something if it got a response without a token."""

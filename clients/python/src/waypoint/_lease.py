@@ -13,7 +13,8 @@ RENEW_EVERY = 0.15
 """Under a third of a lease's term."""
 _RENEWALS = int(PATIENCE / RENEW_EVERY)
 
-Renew = Callable[[], Coroutine[Any, Any, None]]
+Renew = Callable[[], Coroutine[Any, Any, bool]]
+"""Returns whether the load goes on. A signal's exception may keep its caller from stopping the renewals."""
 Renewer = Callable[[Renew], Callable[[], object]]
 """Starts renewing, and returns what stops it."""
 
@@ -23,9 +24,8 @@ def in_thread(renew: Renew) -> Callable[[], object]:
 
     def run() -> None:
         for _ in range(_RENEWALS):
-            if ended.wait(RENEW_EVERY):
+            if ended.wait(RENEW_EVERY) or not finish(renew()):
                 return
-            finish(renew())
 
     threading.Thread(target=run, name="waypoint-lease", daemon=True).start()
     return ended.set
@@ -35,6 +35,7 @@ def in_task(renew: Renew) -> Callable[[], object]:
     async def run() -> None:
         for _ in range(_RENEWALS):
             await asyncio.sleep(RENEW_EVERY)
-            await renew()
+            if not await renew():
+                return
 
     return asyncio.create_task(run()).cancel

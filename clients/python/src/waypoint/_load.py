@@ -272,14 +272,24 @@ class Filler:
             with suppress(WaypointError):  # the lease then soon lapses
                 await self._cache.call_quickly(*leased.look_up(verb, self._id), session)
 
-        stop = self._renewer(lambda: tend("RENEW"))
+        async def renew() -> bool:
+            if loading:
+                await tend("RENEW")
+            return loading
+
+        loading = True
+        stop: Callable[[], object] | None = None
         try:
+            stop = self._renewer(renew)
             await self._load_and_fill(leased)
         except Exception:
+            loading = False
             await tend("RELEASE")
             raise
         finally:
-            stop()
+            loading = False
+            if stop is not None:
+                stop()
         if not self._filled:
             await tend("RELEASE")
 

@@ -24,22 +24,33 @@ Reset = Callable[[], None]
 def reset_in_wsgi(environ: Mapping[str, Any], start_response: object) -> Reset | None:
     """What breaks off a stream that has no length, unless raising is enough."""
     if "uwsgi.version" in environ:
-        return partial(_take_away, sys.modules["uwsgi"].connection_fd())
-    if connection := environ.get("werkzeug.socket"):  # it uses chunks only if it has threads or processes
-        return partial(_take_away, connection.fileno())
-    if str(environ.get("SERVER_SOFTWARE")).startswith("WSGIServer/"):  # wsgiref, as in Django's runserver, never does
+        uwsgi = sys.modules["uwsgi"]
+        if {"http", "https"} & uwsgi.opt.keys():
+            raise WaypointError(
+                "UNSUPPORTED",
+                "uWSGI's router would make this stream look complete if it were broken off; "
+                "use --http-socket or --https-socket in place of --http or --https, or set Content-Length",
+            )
+        return partial(_take_away, uwsgi.connection_fd())
+    if "werkzeug.socket" in environ and not (environ["wsgi.multithread"] or environ["wsgi.multiprocess"]):
+        return partial(_take_away, environ["werkzeug.socket"].fileno())  # only with those does it use chunks
+    if str(environ.get("SERVER_SOFTWARE")).startswith(
+        "WSGIServer/"
+    ):  # wsgiref, as in Django's runserver, has no chunks
         if output := getattr(getattr(start_response, "__self__", None), "stdout", None):
             return partial(_take_away, output.fileno())
         raise _hidden()
     if environ.get("SERVER_PROTOCOL") != "HTTP/1.0":
         return None
-    if connection := environ.get("gunicorn.socket"):
+    if connection := environ.get("gunicorn.socket") or environ.get("werkzeug.socket"):
         return partial(_take_away, connection.fileno())
     raise _hidden()
 
 
-def reset_in_asgi(scope: Mapping[str, Any], receive: object) -> Reset | None:
+def reset_in_asgi(scope: Mapping[str, Any], receive: object, send: object) -> Reset | None:
     """The same. In uvicorn `receive` is a method of what has the transport, and in gunicorn of that one's helper."""
+    if isinstance(send, partial) and send.args and type(send.args[0]).__module__.startswith("daphne."):
+        return partial(_abort_in_daphne, send.args[0])  # after an exception it would wait, and then end the body
     if scope["type"] != "http" or scope.get("http_version") != "1.0":
         return None
     owner = getattr(receive, "__self__", None)
@@ -68,6 +79,11 @@ def _abort(transport: asyncio.Transport) -> None:
     if not transport.is_closing():
         _deny_an_end(transport.get_extra_info("socket").fileno())
         transport.abort()
+
+
+def _abort_in_daphne(request: Any) -> None:
+    if request.channel:  # else the caller has left
+        request.transport.abortConnection()
 
 
 def _deny_an_end(fd: int) -> None:

@@ -7,7 +7,7 @@ from .errors import WaypointError
 
 Word = str | bytes | int
 
-_MAX_LINE = 64 << 10
+_MAX_LINE = 3 << 20  # a script's status or error may have 2 MiB
 _MAX_LENGTH = 64 << 20  # no read returns more
 _MAX_DEPTH = 16
 _NOT_RESP = "its reply is not RESP"

@@ -129,7 +129,9 @@ class _Response:
         self._settling = asyncio.Lock()  # keeps several tasks' messages in order
         self._route = _fastapi.Route(scope)
         self._inside_starlette = "app" in scope
-        self._find_reset = partial(reset_in_asgi, scope, receive)
+        self._find_reset = partial(reset_in_asgi, scope, receive, send)
+        # A handshake's headers came with version 2.1, which Daphne lacks. Test clients name no server's version at all.
+        self._drops_headers = "asgi" in scope and scope["asgi"].get("spec_version", "2.0") == "2.0"
         self._reset: Reset | None = None
         self._held: Message | None = None
         self._parts = bytearray()  # the start of a body that waits with it
@@ -149,6 +151,9 @@ class _Response:
             # The client of an event stream waits for the header, and the first event may be long in coming.
             if is_event_stream(headers):
                 await self._release(streaming=True)
+        elif message["type"] == "websocket.accept" and self._drops_headers:
+            self._exchange.header_is_dropped = True
+            await self._stream(message)
         elif message["type"] in ("websocket.accept", "websocket.http.response.start"):
             await self._send(await self._with_token(message, streaming=True))
         elif self._complete:

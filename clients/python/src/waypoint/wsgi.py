@@ -119,7 +119,7 @@ class _Response:
             yield from self.fail(error)
         self._release(whole=True)
         self._settle()
-        if any(held):
+        if held:  # even an empty chunk, without which Hypercorn sends no header
             yield b"".join(held)
 
     def close(self) -> None:

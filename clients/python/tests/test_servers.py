@@ -1,0 +1,59 @@
+"""Servers that CI lacks, by stand-ins that show the middleware what those do."""
+
+import asyncio
+import sys
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+from conftest import fails
+from test_endings import asgi_stream, wsgi_stream
+
+from waypoint import HEADER, Session, asgi, wsgi
+
+
+def test_websocket_whose_headers_are_dropped_sends_nothing_once_its_session_has_moved() -> None:
+    async def app(_: asgi.Message, __: asgi.Receive, send: asgi.Send) -> None:
+        await send({"type": "websocket.accept"})
+        await send({"type": "websocket.send", "text": "before"})
+        Session.current().merge("later")
+        await send({"type": "websocket.send", "text": "after"})
+
+    async def send(message: asgi.Message) -> None:
+        sent.append(message.get("text"))
+
+    sent: list[str | None] = []
+    scope = {"type": "websocket", "asgi": {"version": "3.0"}, "path": "/", "headers": []}
+    with pytest.raises(Exception, match="drops the headers"):
+        asyncio.run(asgi.Middleware(app, ["/*"])(scope, asyncio.Queue[asgi.Message]().get, send))
+    assert sent == [None, "before"]
+
+
+def test_stream_that_is_broken_off_aborts_daphnes_connection() -> None:
+    async def handle_reply(*_: object) -> None:
+        pass
+
+    aborted: list[bool] = []
+    fields = {"channel": True, "transport": SimpleNamespace(abortConnection=lambda: aborted.append(True))}
+    request = type("WebRequest", (), {"__module__": "daphne.http_protocol", **fields})()
+    scope = {"type": "http", "method": "GET", "path": "/later", "headers": [(HEADER.encode(), b"new")]}
+    with fails("LATEWRITE"):
+        asyncio.run(asgi_stream(scope, asyncio.Queue[asgi.Message]().get, partial(handle_reply, request)))
+    assert aborted
+
+
+def test_no_stream_begins_behind_uwsgis_router(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(sys.modules, "uwsgi", SimpleNamespace(opt={"http": b":8000"}, connection_fd=lambda: -1))
+    start: Any = lambda *_: pytest.fail("the header has left")  # noqa: E731
+    with fails("UNSUPPORTED"):
+        wsgi_stream({"REQUEST_METHOD": "GET", "uwsgi.version": b"2", "HTTP_WAYPOINT_TOKEN": "new"}, start)
+
+
+def test_empty_chunk_is_passed_on_for_hypercorn() -> None:
+    def app(_: Any, start_response: Any) -> list[bytes]:
+        start_response("302 Found", [("location", "/booked")])
+        return [b""]
+
+    start: Any = lambda *_: None  # noqa: E731
+    assert list(wsgi.Middleware(app, ["/*"])({"REQUEST_METHOD": "POST", "PATH_INFO": "/"}, start)) == [b""]
