@@ -17,8 +17,8 @@
 | A hint that is not decided | Each `Expire` would cost a load, and that load would undo the new TTL. |
 | **Repeat the version** | Chosen. Rivals, eviction and groups need no new case. |
 
-**Cost.** Results of 128 B to 256 KiB are compressed under the node's lock, and expanded for each read and decision. Decided values train no dictionary.
+**Cost.** Results of 128 B to 256 KiB are compressed under the node's lock, and expanded for each read and decision. On a busy machine, an `HSET` of one field in a hash of 2,000 took 0.9 and 1.2 ms before, and 1.3 and 2.1 ms after. With 100 fields, and for `HGET`, the noise hid any change. Decided values train no dictionary.
 
 **What is left.** A key still takes no fill for a minute after a decision has ended it, or has found it deleted. A fill needs room above the tombstone, where the next decision takes the very next version. Giving each such decision a fill's room was ruled out on paper: four holds and releases would pass the next step of a message. A decided hint that 2ca5181a stored stays one until it is deleted or expires.
 
-**Tests.** Those in `sim/touchedrows_test.go`, and `TestEveryKindOfRecordOutlastsEveryCarrier`.
+**Tests.** Those in `sim/touchedrows_test.go`, and `TestEveryKindOfRecordOutlastsEveryCarrier`. `TestARowIsCachedStraightAfterADecisionEndsIt` is expected to fail.

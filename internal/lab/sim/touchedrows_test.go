@@ -95,3 +95,17 @@ func TestADecidedValueIsStoredCompressed(t *testing.T) {
 		}
 	})
 }
+
+// This is still open; see open_test.go.
+func TestARowIsCachedStraightAfterADecisionEndsIt(t *testing.T) {
+	expectFailure(t, "no fill after a decision", "not cached", Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.expectReply(m, w.seatDecision("SET", "held", "NX"), "OK")
+		w.expectReply(m, w.seatDecision("GETDEL"), "held")
+		w.runFor(second)
+		w.readThroughSeat(m, "row")
+		if w.runFor(second); w.readThroughSeat(m, "row") == nil {
+			w.failf("the row was not cached")
+		}
+	})
+}
