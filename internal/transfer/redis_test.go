@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"net"
@@ -44,10 +45,19 @@ func startSource(t *testing.T, flags ...string) *source {
 	t.Cleanup(func() { _ = s.process.Wait() }) // it is killed as the test ends
 	hosttest.Eventually(t, "Valkey listens", func() bool {
 		c, err := net.Dial("tcp", addr)
-		if err == nil {
-			s.Conn = resptest.Wrap(t, c)
+		if err != nil {
+			return false
 		}
-		return err == nil
+		// A process that is being forked may still hold the listener that found the port.
+		if _, err = c.Write([]byte("PING\r\n")); err == nil {
+			_, err = bufio.NewReader(c).ReadString('\n')
+		}
+		if err != nil {
+			c.Close()
+			return false
+		}
+		s.Conn = resptest.Wrap(t, c)
+		return true
 	})
 	return s
 }
