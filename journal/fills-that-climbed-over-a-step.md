@@ -10,4 +10,10 @@
 
 **Test.** `TestAMinuteOfFillsStaysBelowTheNextWrite`.
 
-**Cost.** None in format. Hundreds of fills of one key, each within 8 ms of the last, can still use up the room.
+**Cost.** None in format.
+
+## Fills within 8 ms of each other
+
+Hundreds of such fills still used up the room. A step's hash was worth half a unit of its time bits on average, so quick fills ran ahead of time. Once 64 units ahead, a version looked almost a whole lap behind, and the next fill took the largest step.
+
+A fill that has no time to make up now takes the small step that fills near a decision take: its hash, with no spare bits. That is a 64th as much. The same test now has fills 2 ms and 0.2 ms apart, and failed after 106 ms of the latter. By arithmetic, a chain would now have to keep up over 8,000 fills a second, each made after a miss that saw the last.

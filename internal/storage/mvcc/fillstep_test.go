@@ -7,7 +7,7 @@ import (
 )
 
 func TestAMinuteOfFillsStaysBelowTheNextWrite(t *testing.T) {
-	for _, every := range []stamp.Time{10 * stamp.Millisecond, 30 * stamp.Millisecond, stamp.Second} {
+	for _, every := range []stamp.Time{stamp.Millisecond / 5, 2 * stamp.Millisecond, 10 * stamp.Millisecond, 30 * stamp.Millisecond, stamp.Second} {
 		for began := 1000 * stamp.Second; began < 1300*stamp.Second; began += 37 * stamp.Second {
 			deleted := stamp.Version{Time: began, Rand: 1 << 50}
 			last := deleted
