@@ -25,6 +25,8 @@ const (
 	// hearsayAge old, which is more, so that it does not pass the word back.
 	lately     = outAfter * 2 / 5
 	hearsayAge = outAfter / 2
+	// foundingTakes is how long a new region's groups may take to start, with nothing wrong.
+	foundingTakes = 5 * outAfter
 )
 
 // Aggregator gathers the shards' reports. A shard not yet heard counts as zero.
@@ -94,6 +96,13 @@ func (a *Aggregator) HeardElsewhere() {
 				s.keptUp[r] = a.listened
 			}
 		}
+	}
+}
+
+// AwaitFounders takes word that the region is new. Its groups are not out just because they have yet to start.
+func (a *Aggregator) AwaitFounders() {
+	if a.listened < foundingTakes {
+		a.HeardElsewhere()
 	}
 }
 

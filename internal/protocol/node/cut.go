@@ -138,6 +138,9 @@ func (n *regionalCut) publishCut() {
 		return
 	}
 	n.cutDue = false
+	if region := n.env.Map.Regions[n.home]; region != nil && region.Founding && !region.Recovered {
+		n.aggregator.AwaitFounders()
+	}
 	latest := n.aggregator.Cut(n.home, n.env.Retired, n.env.Sealed, &n.env.Cut, n.env.Now)
 	n.env.Cut.Merge(&latest)
 	n.raiseHold()
