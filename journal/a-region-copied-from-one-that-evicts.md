@@ -8,7 +8,9 @@
 
 **Fix.** An answer says whether its node evicts. Among equals, the founder takes one that does not. If only an evicting one has the most, it copies one that does not evict as well (`nextFar`).
 
-**What stays.** If no such replica answers while the group is founded, it has the evicting one's misses, like any replica that copies from one.
+**A region that is silent.** If the region that kept the values was cut off just then, the founder still took the evicting one's misses: 175 of 300 values arrived. An empty group on nodes that do not evict now waits for every silent region, if all that answer evict. Status says that it awaits nodes, and retiring the silent region ends the wait.
+
+**What stays.** A replica that catches up from one that evicts has its misses. So has a group that is founded with a disk of its own, or while no other region answers.
 
 **Tests.** `sim/evictingsource_test.go`.
 

@@ -72,3 +72,15 @@ func TestARecoveredRegionGetsWhatOnlyAnEvictingOneLacks(t *testing.T) {
 		w.expectLargeValues(last)
 	})
 }
+
+func TestANewRegionWaitsForASilentOneIfAllWhoAnswerEvict(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, func(p *plan) { p.lateRegion, p.length = true, 1e6*hour }, func(w *world) {
+		w.overfillFirstRegion()
+		w.length = second
+		mend := w.cutBetween(w.regions[1], w.regions[2])
+		w.addRegion(2)
+		w.runFor(5 * second)
+		mend()
+		w.expectLargeValues(w.regions[2])
+	})
+}
