@@ -16,4 +16,8 @@ A replica that becomes active notes how much of the logs it holds. Until that is
 
 With a peer down, a replica's first reads wait for one sync. No format changes.
 
-Stopping the horizon while a replica is not active would also do, but one that follows a busy group for long would then run out of memory. By reading, a copy that is taken from the replica before that sync can still carry the settled value.
+Stopping the horizon while a replica is not active would also do, but one that follows a busy group for long would then run out of memory.
+
+## Copies
+
+A reading of that fix found that a copy could still carry the settled value to another region. The simulator showed it in 3 of 3 timings, with a region that was added just then. A replica now sends another region no step of a copy until what it held on resuming is secure. Such a copy waits for one sync. `TestAReplicaThatResumesGivesNoCopyOfAWriteThatTwoMachinesCanLose` fails without that.

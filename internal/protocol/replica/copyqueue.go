@@ -51,6 +51,9 @@ func (s *copySource) dropHeldCopies() {
 // due reports whether the next step may go, or can wait no longer.
 func (h *heldCopy) due() bool {
 	env := h.source.env
+	if h.from.Region() != h.source.home && h.source.exposure.withholdsSettled() {
+		return false
+	}
 	if env.Mono-h.since >= holdAtMost {
 		return true
 	}
