@@ -102,8 +102,14 @@ func (m *Map) Open(set RegionSet) bool {
 	return set == 0
 }
 
-// Abandoned reports whether every region of a set has been retired.
+// Abandoned reports whether every region of a set has been retired. A table of scopes may
+// name a region that the map has yet to hear of.
 func (m *Map) Abandoned(set RegionSet) bool {
+	for r := range RegionsIn(uint8(set)) {
+		if m.Regions[r] == nil {
+			return false
+		}
+	}
 	for range m.LiveIn(set) {
 		return false
 	}
