@@ -20,4 +20,10 @@ The room is divided among the regions that hold the shard. A larger history woul
 
 ## Cost
 
-A key with failed writes slows down sooner in a large cluster: from 766 open marks with two regions, 510 with three, and 254 with six. A region that is added while two others are full and cut off from each other can still pass the bound.
+A key with failed writes slows down sooner in a large cluster: from 510 open marks with two regions, 382 with three, and 218 with six.
+
+## A region that is added behind a cut
+
+Two regions that had not heard of a new one each took half of the room, and the new one took a third more. So the room is now divided as if there were one region more. That cost a third of the marks with two regions, and nothing with one. `TestNoMarkIsDroppedWhenRegionsAreAddedBehindACut` fails without it.
+
+Two regions that are added behind the same cut can still pass the bound. Dividing by the most regions that there can be would end that, but every cluster's hot keys would then slow down from 190 open marks. It was not built.

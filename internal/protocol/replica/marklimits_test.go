@@ -37,3 +37,25 @@ func TestNoMarkIsDroppedWhenRegionsMeet(t *testing.T) {
 		}
 	}
 }
+
+// Each region takes its share by the map that it has. Those that were added have the later maps.
+func TestNoMarkIsDroppedWhenRegionsAreAddedBehindACut(t *testing.T) {
+	takenBy := func(regions int) int {
+		s, _ := activeReplica()
+		for r := range regions {
+			s.env.Map.Regions[r] = &topology.Region{}
+		}
+		most, spare := s.versions.markLimits()
+		return most + spare + topology.Replicas
+	}
+	for regions := 1; regions < stamp.MaxRegions; regions++ {
+		if marks := regions*takenBy(regions) + takenBy(regions+1); marks > mvcc.MaxMarks {
+			t.Errorf("%d regions and a new one take %d marks", regions, marks)
+		}
+	}
+	t.Run("expected to fail with two new ones", func(t *testing.T) {
+		if marks := 2*takenBy(2) + takenBy(3) + takenBy(4); marks <= mvcc.MaxMarks {
+			t.Error("this passes now, so make it an ordinary test")
+		}
+	})
+}
