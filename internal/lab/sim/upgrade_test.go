@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -83,4 +84,35 @@ func TestReplicasAgreeOnAFillAfterAnUpgrade(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Only the first region is refounded. The compacted replica is in either.
+func TestReplicasAgreeOnAFillAfterAnUpgradeThatRefoundsAGroup(t *testing.T) {
+	for _, index := range []int{1, 4} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+				compacted := w.machines[index]
+				w.set(w.machines[0], 0, newSession())
+				w.runFor(second)
+				compacted.checkpoint()
+				w.runFor(second)
+				stopAll(w.machines)
+				for _, m := range w.machines {
+					m.asFirstRelease(func(*mvcc.Entry) {})
+					m.disk.whole, m.onlyKilled = m.region != 0, m.region == 0
+				}
+				startAll(w.machines)
+				w.awaitReady()
+				w.runFor(second)
+				if len(compacted.node.Status().Replicas[0].Losses) == 0 {
+					w.failf("no group was refounded")
+				}
+				fill := w.missAndFill(compacted, w.ask(w.issue(gateway.Op{Kind: gateway.Del}, 0, compacted, newSession(), nil)))
+				w.runFor(second)
+				for _, m := range w.machines {
+					w.shows(w.get(m, 0, fill.session), fill.write.number)
+				}
+			})
+		})
+	}
 }

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// The third replica's journal ends before times that the other group's writes depend on.
+func TestAThirdReplicaThatIsKilledJustAfterAWriteSavesTheValuesOfARestoredPair(t *testing.T) {
+	expectFailure(t, "a restored pair drops its values", "got w[-1], not w", Disaster, []int{6}, twoShards, func(w *world) {
+		other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
+		w.setSoon(pair[0], doomedKey)
+		w.runFor(second)
+		backUp(pair)
+		w.runFor(2 * second)
+		wrote := w.setSoon(pair[0], doomedKey)
+		w.set(other, sparedKey, w.get(other, sparedKey, wrote.session).session)
+		third.stop(ms)
+		w.restoreWhole(pair)
+		startAll(w.machines[3:])
+		w.expectEverywhere(wrote)
+	})
+}
+
+// The backups are of the moment at which the third replica lost touch. It runs on, and knows of nothing later.
+func TestALostHistoryIsRefusedBesideAPartnerThatKeptRunning(t *testing.T) {
+	adjust := func(p *plan) { twoShards(p); syncingAlways(p) }
+	expectFailure(t, "a lost history passes", "gave <nil>, not LOST", Disaster, []int{6}, adjust, func(w *world) {
+		pair, partner := w.machines[3:5], w.machines[5:]
+		w.setSoon(pair[0], doomedKey)
+		w.runFor(second)
+		mend := w.cutBetween(pair, partner)
+		backUp(pair)
+		w.runFor(100 * ms)
+		wrote := w.setSoon(pair[0], doomedKey)
+		w.restoreWhole(pair)
+		mend()
+		w.runFor(second)
+		startAll(pair)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.expect(gateway.ErrLost, w.get(pair[0], doomedKey, wrote.session))
+	})
+}
+
+// The outsider's backlog leaves out replaced versions, and its floor then steps over what the scope lacks.
+func TestAScopeThatWasPartedFromALostRegionKeepsItsValuesAfterAnOutsidersBacklog(t *testing.T) {
+	expectFailure(t, "needless loss", "needless loss", Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		dying := w.regions[2]
+		w.scopeBeyondOutsider()
+		w.cutBetween(dying, w.regions[1])
+		mend := w.cutBetween(dying, w.regions[0])
+		w.set(dying[0], 0, newSession())
+		w.runFor(2 * second)
+		mend()
+		w.runFor(second)
+		w.lostRegion = 1 << 2
+		w.retire()
+		w.runFor(sealWithin)
+		w.expectNothingGivenUp(w.machines[:6])
+	})
+}
+
+// The way through the first region is far shorter than the link that writes take. The node has no replica.
+func TestASessionThatOvertakesItsWritesIsNotRefused(t *testing.T) {
+	shortcut := func(p *plan) {
+		p.wan = [maxRegions][maxRegions]stamp.Time{{0, 4 * ms, 5 * ms}, {4 * ms, 0, 110 * ms}, {5 * ms, 110 * ms, 0}}
+	}
+	expectFailure(t, "needless TRYAGAIN", "have not arrived", Chaos, []int{3, 4, 3}, shortcut, func(w *world) {
+		w.runFor(second)
+		wrote := w.set(w.regions[2][0], fare, newSession())
+		w.runFor(9 * ms)
+		m := w.regions[1][3]
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: m.clock(), Rand: 1}}, hold, m, wrote, nil)))
+	})
+}

@@ -1,0 +1,13 @@
+# Restores that stay open
+
+Earlier entries named these without a test. Two now have stories in `openlosses_test.go`, which are expected to fail. Both need two disks of a group to be put back without `--restored`.
+
+## A partner that kept running
+
+The third replica loses touch with its peers, which are backed up just then, and go on for 100 ms. They are then restored. A session that wrote in those 100 ms is answered, where it should get `LOST`.
+
+Every node then holds what it would hold had the pair only lost power at the moment of the backup. Sound sessions get the same times from the other groups, which went on serving. So a rule that refuses the one refuses the others, after any loss of power to two machines whose third was out of touch. None was built.
+
+## A third replica that was killed just after a write
+
+The shard drops its older values, and status reports it. The third replica's journal ends before times that other groups' writes depend on. The pair needed no third to commit, so it may have replaced any value in those times, and the nodes would hold just the same. Keeping the values could then show one beside a write that depends on its replacement. So no fix can both keep them and answer rightly.
