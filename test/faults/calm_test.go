@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,13 +66,26 @@ func spendThisSecond(t testing.TB) time.Duration {
 	return time.Duration(len(seconds)+1) * time.Second
 }
 
-// stolenShare watches the host for a moment. A host steals nothing from an idle
+// stolenShare returns what the host took in the last moment. A host steals nothing from an idle
 // machine, so this needs scripts/awake.
-func stolenShare() float64 {
-	began := steal.Read()
-	time.Sleep(800 * time.Millisecond)
-	return steal.Read().ShareSince(began)
-}
+func stolenShare() float64 { return *latestSteal().Load() }
+
+// latestSteal goes on watching, so that only the first test waits for a look.
+var latestSteal = sync.OnceValue(func() *atomic.Pointer[float64] {
+	latest := new(atomic.Pointer[float64])
+	look := func() {
+		began := steal.Read()
+		time.Sleep(800 * time.Millisecond)
+		latest.Store(new(steal.Read().ShareSince(began)))
+	}
+	look()
+	go func() {
+		for {
+			look()
+		}
+	}()
+	return latest
+})
 
 func TestWaitsForCalmShareOneBudget(t *testing.T) {
 	t.Setenv(calmBudgetVariable, "10s")

@@ -2,8 +2,6 @@ package faults
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +12,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
-	"github.com/waypoint-cache/waypoint/test/steal"
 )
 
 // percentile sorts took.
@@ -90,87 +87,10 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 	})
 }
 
-// The machine's own pace can multiply a p99 by five within seconds, and as often divides it. So
-// the verdict is on a fixed number of cuts. See journal/a-ratio-of-two-tails.md.
+// Sessions from the east read in the west, and retry at once. Local sessions have a connection of
+// their own, or share one with those. A machine's pace changes too much to compare their p99s
+// here, so internal/server does that in virtual time. See journal/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
-	const cuts = 12
-	connections := [2]string{"their own", "a shared"}
-	// Before a cut, the shared connection waits for crossing reads. Its gain must offset no loss.
-	leastRatio := [2]float64{0, 1}
-	var changes [2][]p99Change
-	for cut := range cuts {
-		sound := t.Run(fmt.Sprint(cut), func(t *testing.T) {
-			before, during := localP99AroundACut(t)
-			for i, where := range connections {
-				t.Logf("local sessions on %s connection: p99 %v, and %v in the cut", where, before.p99[i], during.p99[i])
-				ratio := max(float64(during.p99[i])/float64(before.p99[i]), leastRatio[i])
-				changes[i] = append(changes[i], p99Change{ratio, during.stolen - before.stolen})
-			}
-		})
-		if !sound {
-			return
-		}
-	}
-	for i, where := range connections {
-		t.Logf("on %s connection, each cut's ratio and rise in steal: %.2f", where, changes[i])
-		if err := judgeCuts(changes[i]); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
-// p99Change is what a cut multiplied a p99 by, and how much more of the CPU the host stole in it.
-type p99Change struct{ ratio, moreStolen float64 }
-
-// judgeCuts holds the geometric mean of all the cuts to the factor of two. That would miss a
-// flaw in only some, so it also counts the cuts that pass the factor, less those that fall as far
-// short of it, as noise does. A change in steal excuses either.
-func judgeCuts(changes []p99Change) error {
-	const factor, mostDoubled, steadySteal = 2.0, 2, 0.01
-	product, doubled := 1.0, 0
-	for _, c := range changes {
-		product *= c.ratio
-		switch {
-		case c.ratio > factor && c.moreStolen < steadySteal:
-			doubled++
-		case c.ratio < 1/factor && c.moreStolen > -steadySteal:
-			doubled--
-		}
-	}
-	if mean := math.Pow(product, 1/float64(len(changes))); mean > factor || doubled > mostDoubled {
-		return fmt.Errorf("a cut multiplies the p99 by %.2f, and %d more cuts doubled it than halved it", mean, doubled)
-	}
-	return nil
-}
-
-func TestAFlawInSomeCutsIsToldFromNoise(t *testing.T) {
-	for name, c := range map[string]struct {
-		four   []p99Change
-		passes bool
-	}{
-		"all just within":      {[]p99Change{{1.9, 0}, {1.9, 0}, {1.9, 0}, {1.9, 0}}, true},
-		"all just over":        {[]p99Change{{2.1, 0.1}, {2.1, 0.1}, {2.1, 0.1}, {2.1, 0.1}}, false},
-		"a quarter just over":  {[]p99Change{{2.1, 0}, {1, 0}, {1, 0}, {1, 0}}, false},
-		"noise both ways":      {[]p99Change{{3, 0}, {0.4, 0}, {1, 0}, {1, 0}}, true},
-		"the host grew busy":   {[]p99Change{{5, 0.1}, {1, 0}, {1, 0}, {1, 0}}, true},
-		"a flaw beside a lull": {[]p99Change{{3, 0}, {0.4, -0.1}, {1, 0}, {1, 0}}, false},
-	} {
-		if err := judgeCuts(slices.Repeat(c.four, 3)); (err == nil) != c.passes {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
-}
-
-// spell is the p99s of some seconds, and the share of the CPU that the host stole in them.
-type spell struct {
-	p99    [2]time.Duration
-	stolen float64
-}
-
-// localP99AroundACut times local sessions in a new cluster, while sessions from the east read in
-// the west, and retry at once. The first p99 is for a connection of their own. The
-// second is for one that they share with those, whose replies come in order.
-func localP99AroundACut(t *testing.T) (before, during spell) {
 	const retriers, length = 8, 4 * time.Second
 	r := start(t, 2, 3)
 	east, west := r.nodesIn("us-east")[0], r.nodesIn("us-west")[0]
@@ -207,43 +127,46 @@ func localP99AroundACut(t *testing.T) (before, during spell) {
 		})
 	}
 
-	// localP99 times sessions of a write and ten reads, each behind these commands.
-	localP99 := func(c *rawresp.Conn, ahead func() [][]string) time.Duration {
-		var took []time.Duration
+	// local runs sessions of a write and ten reads, each behind these commands.
+	local := func(c *rawresp.Conn, ahead func() [][]string) {
 		for end := r.now() + length; r.now() < end; time.Sleep(2 * time.Millisecond) {
-			began, key := r.now(), r.unique("cart")
+			key := r.unique("cart")
 			command := []string{"WP.SET", key, "12A", "new", "ID", rawresp.NewID(0)}
 			for range 11 {
+				began := r.now()
 				replies, err := pipeline(c, append(ahead(), command))
 				reply := replies[len(replies)-1]
 				if outcome(reply, err) != "" {
 					t.Errorf("a local session got %q, %v", reply.Text, err)
-					return 0
+					return
+				}
+				if len(replies) == 1 { // replies come in order, so any other rightly waits for the crossing read
+					r.noteAttempt(attempt{span: span{began, r.now()}, command: command[0], node: west.Name})
 				}
 				if reply.Kind == resp.Array {
+					if got := reply.Elems[1].Text; string(got) != "12A" {
+						t.Errorf("a local session read %q", got)
+					}
 					reply = reply.Elems[0]
 				}
 				command = []string{"WP.GET", key, string(reply.Text)}
 			}
-			took = append(took, r.running(span{began, r.now()}))
 		}
-		return percentile(took, 99)
 	}
 	own, shared := r.connect(west), r.connect(west)
-	measure := func() spell {
-		began := steal.Read()
-		var p99 [2]time.Duration
-		var both sync.WaitGroup
-		both.Go(func() { p99[0] = localP99(own, func() [][]string { return nil }) })
-		p99[1] = localP99(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })
-		both.Wait()
-		return spell{p99, steal.Read().ShareSince(began)}
+	both := func() {
+		var sessions sync.WaitGroup
+		sessions.Go(func() { local(own, func() [][]string { return nil }) })
+		local(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })
+		sessions.Wait()
 	}
-	before = measure()
+	both()
 	r.fault("cut", "us-east")
-	during = measure()
+	both()
+	cancel()
+	wg.Wait()
+	r.served(func(a attempt) bool { return a.node == west.Name })
 	if refusals.Load() < 1000 {
 		t.Errorf("only %d crossing reads were refused", refusals.Load())
 	}
-	return before, during
 }

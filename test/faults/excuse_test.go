@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -90,4 +91,22 @@ func TestChecksDoNotPassInAStall(t *testing.T) {
 			t.Errorf("%s reported %q, want one inconclusive check", name, got.errors)
 		}
 	}
+}
+
+func TestAStallExcusesOnlyItsOwnLength(t *testing.T) {
+	const stall = 30 * time.Millisecond
+	for took, want := range map[time.Duration]int{readLimit + stall: 0, readLimit + 2*stall: 1} {
+		if got := complaintsOfOneRead(t, took, stall); len(got) != want {
+			t.Errorf("a read of %v got %q", took, got)
+		}
+	}
+}
+
+// complaintsOfOneRead judges a read that begins with a stall, among many quick ones.
+func complaintsOfOneRead(t *testing.T, took, stall time.Duration) []string {
+	got := &complaints{TB: t}
+	r := &rig{t: got, canary: &canary{stalls: []span{{0, stall}}}}
+	r.attempts = append(slices.Repeat([]attempt{{span: span{time.Hour, time.Hour}, command: "GET"}}, 1000), attempt{span: span{0, took}, command: "GET"})
+	r.served(func(attempt) bool { return true })
+	return got.errors
 }

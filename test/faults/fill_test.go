@@ -24,7 +24,6 @@ func (s *session) mustCall(words ...string) resp.Value {
 // A filler misses a fare and loads it from the database. Meanwhile the fare is
 // replaced or deleted, and the fill must not bring the old one back.
 func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
-	t.Parallel()
 	r := start(t, 2, 3)
 	l := r.startBookings(2*time.Second, movedMayAbort)
 	want := map[string]string{}
@@ -72,8 +71,8 @@ func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
 	l.finish()
 	// The audit waits only for the load's writes, of which the last may be older than a race.
 	east, west := r.nodesIn("us-east"), r.nodesIn("us-west")
-	r.outlast(slices.Concat(east, west))
-	r.outlast(slices.Concat(west, east))
+	r.outlastInTime(slices.Concat(east, west))
+	r.outlastInTime(slices.Concat(west, east))
 	keys := slices.Collect(maps.Keys(want))
 	for _, n := range r.file.Nodes {
 		for i, got := range r.session(n).mustRead(keys...) {

@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -38,7 +39,7 @@ func startLarge(t *testing.T, nodes int) (r *rig, keys []string) {
 // awaitSeen waits until a new session finds the key, and returns that session's token.
 func (r *rig) awaitSeen(c *rawresp.Conn, key string) (token string) {
 	r.t.Helper()
-	r.eventually(key+" is visible", func() bool {
+	r.seenInTime(key+" is visible", func() bool {
 		seen := r.insist(c, []string{"WP.GET", key, "new"})[0].Elems
 		token = string(seen[0].Text)
 		return seen[1].Kind != resp.Null
@@ -49,7 +50,7 @@ func (r *rig) awaitSeen(c *rawresp.Conn, key string) (token string) {
 func largeValue(text string) string { return strings.Repeat(text, largeBytes/len(text)) }
 
 // beside runs work while another client of the node reads, and checks that those
-// reads do not stall, and that the node stays within its memory.
+// reads neither stall nor fail, and that the node stays within its memory.
 func (r *rig) beside(n node, work func()) {
 	r.t.Helper()
 	c, pid := r.connect(n), r.dev.File().Nodes[slices.IndexFunc(r.file.Nodes, func(o node) bool { return o.Name == n.Name })].PID
@@ -61,8 +62,8 @@ func (r *rig) beside(n node, work func()) {
 	watcher.Go(func() error {
 		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			began := r.now()
-			if _, err := c.Do(patience, "WP.GET", "small", "new"); err != nil {
-				return err
+			if reply, err := c.Do(patience, "WP.GET", "small", "new"); outcome(reply, err) != "" {
+				return fmt.Errorf("another client's read failed: %w", errors.Join(err, reply.Err()))
 			}
 			if took := (span{began, r.now()}); took.length() > slowest.length() {
 				slowest = took
@@ -98,7 +99,7 @@ func TestLargeReadsAreAnswered(t *testing.T) {
 			r.awaitSeen(other, key)
 		}
 	}
-	r.outlast(r.file.Nodes)
+	r.outlastInTime(r.file.Nodes)
 	for _, commands := range [][][]string{
 		{slices.Concat([]string{"WP.MGET"}, keys, []string{"new"})},
 		{slices.Concat([]string{"WP.VIEW"}, keys, []string{"new"})},
@@ -187,14 +188,19 @@ func TestLargeRepliesAreCountedBeforeTheyAreBuilt(t *testing.T) {
 			c.Close()
 		}
 		eager := r.connect(n)
-		r.must(eager.Send(patience, slices.Repeat([][]string{mget}, reads)...))
-		for range reads {
-			reply, err := eager.Replies.Read()
-			r.must(err)
-			if len(reply.Elems) != 1+largeKeys && !retryable(outcome(reply, nil)) {
-				t.Errorf("got %d elements, and %v", len(reply.Elems), reply.Err())
+		left := reads
+		r.eventually("each read is answered", func() bool { // one that is refused goes again
+			r.must(eager.Send(patience, slices.Repeat([][]string{mget}, left)...))
+			for range left {
+				reply, err := eager.Replies.Read()
+				if r.must(err); len(reply.Elems) == 1+largeKeys {
+					left--
+				} else if !retryable(outcome(reply, nil)) {
+					t.Fatalf("got %d elements, and %v", len(reply.Elems), reply.Err())
+				}
 			}
-		}
+			return left == 0
+		})
 	})
 }
 

@@ -7,18 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/test/faults/netem"
 )
 
-// These are expected to miss the second, for the known issue of convergence. Only a wrong
-// answer fails them.
-
-func (d *distant) expectSlowHealing(c wanCut) {
-	if apart := d.cutAndHeal(c); d.running(apart) > convergeLimit {
-		d.t.Logf("expected to fail, for a known issue: replicas still differed after %v", apart.length())
-	} else {
-		d.t.Log("the bug did not show this time")
-	}
-	d.checkAnswers()
-}
-
+// This meets the second only on a quick machine, for the known issue of convergence.
 func TestAFirewallThatResetsDelaysNoBacklog(t *testing.T) {
 	needLong(t)
 	if !isolate(t) {
@@ -26,10 +15,13 @@ func TestAFirewallThatResetsDelaysNoBacklog(t *testing.T) {
 	}
 	r := newRouter(t)
 	r.files = 8192
-	r.startDistant(longPath).expectSlowHealing(wanCut{length: 5 * time.Second, bytes: 8e6, forgotten: true, refusal: netem.Reset})
+	d := r.startDistant(longPath)
+	d.convergesAfter(wanCut{length: 5 * time.Second, bytes: 8e6, forgotten: true, refusal: netem.Reset})
+	d.checkAnswers()
 }
 
 // Each cut that begins while a backlog crosses spoils one of the two reserves of connections.
+// So this is expected to miss the second.
 func TestRepeatedCutsDelayNoBacklog(t *testing.T) {
 	needLong(t)
 	if !isolate(t) {
@@ -43,5 +35,10 @@ func TestRepeatedCutsDelayNoBacklog(t *testing.T) {
 		d.wan.SetCut(false)
 		time.Sleep(2 * longPath.RTT)
 	}
-	d.expectSlowHealing(wanCut{length: 2 * time.Second, bytes: 3e6})
+	if apart := d.cutAndHeal(wanCut{length: 2 * time.Second, bytes: 3e6}); d.running(apart) > convergeLimit {
+		t.Logf("expected to fail, for a known issue: replicas still differed after %v", apart.length())
+	} else {
+		t.Error("this passes now, so make it an ordinary test")
+	}
+	d.checkAnswers()
 }

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
@@ -204,14 +204,15 @@ func TestABusyNodeDoesNotTakeItselfForPaused(t *testing.T) {
 					for i := range commands {
 						commands[i] = []string{"SET", fmt.Sprint("key:", rand.IntN(keys)), "xxx"}
 					}
-					call := span{from: r.now()}
+					a := attempt{span: span{from: r.now()}, command: "SET", node: n.Name}
 					replies, err := pipeline(c, commands)
-					call.to = r.now()
-					for _, reply := range replies {
-						if err = cmp.Or(err, reply.Err()); err != nil && r.stalled(call) == 0 {
-							return err
-						}
+					if a.to = r.now(); err != nil {
+						return err
 					}
+					if i := slices.IndexFunc(replies, func(v resp.Value) bool { return v.Err() != nil }); i >= 0 {
+						a.outcome, a.text = outcome(replies[i], nil), string(replies[i].Text)
+					}
+					r.noteAttempt(a)
 					written.Add(int64(len(commands)))
 				}
 				return nil
@@ -220,4 +221,5 @@ func TestABusyNodeDoesNotTakeItselfForPaused(t *testing.T) {
 		r.must(group.Wait())
 		t.Logf("%d writes to %d keys; the node has stood still for %v", written.Load(), keys, r.status(n).Stalled.Duration())
 	}
+	r.served(func(attempt) bool { return true })
 }

@@ -142,6 +142,7 @@ func TestHealingAfterEveryKeyWasOverwritten(t *testing.T) {
 			complain(r, "refused", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool {
 				return a.outcome == "" || a.outcome == silent
 			}))
+			r.served(func(attempt) bool { return true })
 			r.checkAnswers()
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,7 @@ func TestThousandsConnectToANewProcess(t *testing.T) {
 	// This process must not stand still for its own table of descriptors, or its own heap.
 	r.must(socket.ReserveDescriptors(2 * sessions))
 	reserveHeap(t, 256<<20)
+	var wrong atomic.Int64
 	for range 3 {
 		r.fault("restart", target.Name)
 		var wg sync.WaitGroup
@@ -78,6 +80,9 @@ func TestThousandsConnectToANewProcess(t *testing.T) {
 				}
 				a.to, a.outcome, a.text = r.now(), outcome(reply, err), string(reply.Text)
 				r.noteAttempt(a)
+				if a.outcome == "" && (len(reply.Elems) != 2 || string(reply.Elems[1].Text) != "399") {
+					wrong.Add(1)
+				}
 			})
 		}
 		wg.Wait()
@@ -87,6 +92,9 @@ func TestThousandsConnectToANewProcess(t *testing.T) {
 				c.Close()
 			}
 		}
+	}
+	if wrong.Load() > 0 {
+		t.Errorf("%d sessions did not read the write that their token covers", wrong.Load())
 	}
 	r.served(func(attempt) bool { return true })
 }

@@ -98,11 +98,22 @@ func (r *rig) agree(keys []string, nodes []node) span {
 // converges requires that keys, which nobody is writing, agree within the limit.
 func (r *rig) converges(keys []string, healed time.Duration) {
 	r.t.Helper()
-	apart := span{healed, r.agree(keys, r.file.Nodes).to}
-	r.t.Logf("converged %v after healing", (r.now() - healed).Round(time.Millisecond))
+	r.agree(keys, r.file.Nodes)
+	apart := span{healed, r.now()}
+	r.t.Logf("converged %v after healing", apart.length().Round(time.Millisecond))
 	if r.overran("converging", apart, convergeLimit) {
-		r.t.Errorf("replicas still differed %v after healing, of which the machine stalled for %v", apart.length(), r.stalled(apart))
+		r.t.Errorf("replicas were first seen to agree %v after healing, of which the machine stalled for %v", apart.length(), r.stalled(apart))
 	}
+}
+
+// seenInTime is eventually, for a write that new sessions are owed within the limit.
+func (r *rig) seenInTime(what string, seen func() bool) span {
+	r.t.Helper()
+	hidden := r.eventually(what, seen)
+	if r.overran(what, hidden, visibleLimit) {
+		r.t.Errorf("%s: not after %v", what, hidden.length())
+	}
+	return hidden
 }
 
 // checkAnswers judges the whole record. No stall excuses anything here.
@@ -135,14 +146,16 @@ func (r *rig) served(chosen func(attempt) bool) {
 		// No time is promised for a write, so one that is slow is sent again.
 		isRefused, isSlow := a.outcome != "" && a.outcome != silent, a.read() && (a.length() > readLimit || a.outcome == silent)
 		inStall := r.stalled(a.span) > 0
-		calls.add(inStall, inStall && (isRefused || isSlow))
+		// A stall explains any refusal, but no more of a wait than its own length.
+		excused := inStall && (isRefused || isSlow && r.running(a.span) <= readLimit)
+		calls.add(inStall, excused)
 		switch {
-		case inStall:
+		case excused:
 		case isRefused:
 			refused = append(refused, a)
 		case isSlow:
 			slow = append(slow, a)
-		case a.read():
+		case a.read() && !inStall:
 			slowest = max(slowest, a.length())
 		}
 	}

@@ -263,6 +263,10 @@ var stories = []struct {
 		s.stalls = []span{{20 * ms, 50 * ms}}
 		s.get(east, nil, "k", nil).Tries[0].Took = 101 * ms
 	}},
+	{"a read that is slow beyond its stall", only(inTime), func(s *story) {
+		s.stalls = []span{{20 * ms, 50 * ms}}
+		s.get(east, nil, "k", nil).Tries[0].Took = 131 * ms
+	}},
 	{"a stall is timed by its own recorder", nil, func(s *story) {
 		s.stalls = []span{{20 * ms, 50 * ms}}
 		s.get(west, nil, "k", nil).Tries[0].Took = 101 * ms

@@ -59,7 +59,8 @@ func (r *run) checkCalls(f faults, slack micros) {
 			timed++
 			if during(e.from.Stalls, t.span()) {
 				inStall++
-				if slow || refused && !mayRefuse {
+				// A stall explains any refusal, but no more of a wait than its own length.
+				if slow && t.Took-stalled(e.from.Stalls, t.span()) <= limit || !slow && refused && !mayRefuse {
 					stallsUsed++
 					continue
 				}
@@ -88,6 +89,14 @@ func (r *run) checkCalls(f faults, slack micros) {
 		r.verdict[inTime].inconclusive = true
 		r.verdict[served].inconclusive = true
 	}
+}
+
+// stalled returns how much of s a recorder stood still for.
+func stalled(stalls []span, s span) (sum micros) {
+	for _, both := range overlaps(stalls, []span{s}) {
+		sum += both.To - both.From
+	}
+	return sum
 }
 
 // checkReadBack requires that each acknowledged write's key was read back in every
