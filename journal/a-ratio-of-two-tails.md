@@ -46,3 +46,20 @@ The machine was very busy, with up to 60% stolen, which shrinks every ratio. The
 ## Under stalls
 
 One run under `scripts/stalled` was stopped after eight cuts. No local session was refused, but two cuts doubled the p99 and one halved it. Those stalls do not show as steal, so the count may fail there. Most p99s were over 100 ms, probably since a session can end before the canary has noted its stall. f1586e39 subtracted stalls afterwards instead, which is worth trying again.
+
+## In virtual time
+
+The twelve cuts took 134 s, were weaker than the one, and still failed by chance. They are gone. The same sessions now run against six real hosts and two servers in one process, over pipes, on synctest's clock. That takes 3 s, or 25 under the race detector. Its p99s were the same in 45 runs: 2.6 ms before and in the cut, and on the shared connection 57.8 and 2.6 ms. So each cut is held to the factor of two again, and each call to 100 ms.
+
+The simulator would have done for the gateway, but has no connections.
+
+| flaw | the twelve cuts | in virtual time |
+| --- | --- | --- |
+| Crossing reads wait, and are never refused at once. | failed | fails, with a p99 of 971 ms |
+| A connection sleeps for 300 ms as it refuses. | failed, as a sleep of the node | fails |
+| It sleeps for 40 ms. | passed | fails |
+| The node sleeps for 40 ms under its lock. | passed | hangs, and so fails |
+| One in eight of the replicas' refusals is lost. | passed | fails, with 970 ms |
+| Each refusal takes 100 µs more. | passed | passes |
+
+Work takes no virtual time, so no cost in processor time shows there. `TestCallsThatWaitInVainDelayNoOthers` has eight times the refusals, and fails if each spins for 100 µs. On real processes one cluster remains, with no refusal and 100 ms for a read.

@@ -44,3 +44,19 @@ On 32 cores CI now takes [about 25 minutes](waiting-for-a-calm-machine.md#the-fi
 `TestReleasedDirectoriesOpenWhole` once failed with "a node named us-west-3 is already running". A dev cluster keeps others off its ports while it runs, but an archive's nodes call the addresses that they had when it was made. Those lay in the range that all tests drew from, so we infer that another test's cluster had them: the archive had been moved to other ports, and every test cluster has the same names. A node that has joined no cluster yet answers to any. The check is right to count it, since a member that lost its disk looks the same.
 
 Each test now claims a block of ports until it ends, below those of the archives. That also covers a cluster between a stop and a start. We did not reproduce the meeting.
+
+## From 38 minutes
+
+The timed tests had grown to 18 minutes. These savings are estimates.
+
+| change | saves |
+| --- | --- |
+| One cut [in place of twelve](a-ratio-of-two-tails.md#in-virtual-time) | 2 minutes |
+| One running probe for calm, where each cluster had waited 0.8 s for its own | 1.5 minutes |
+| The linters and the Kubernetes test run beside the simulator, which gives way to them. | their own time |
+| The known bugs are one of the packages, and `test/membership` is two. | up to their own time |
+| The timed tests come first. | nothing, but the likeliest failure is known sooner |
+
+We left the serial tests that judge no time where they were. Most make calls that may not be refused, and moving the rest would save about a minute.
+
+We also meant to give the load, the canary and the emulator their own cores. But on a host that stole nothing, the timed tests all passed on six cores, with compilers running there too. That run left out the twelve cuts and the Node.js client. The seven that had failed most often passed twice more while real-time loops took a fifth of each core, in bursts of up to 15 ms. So sharing is not what failed them, as far as we could show, and [more awake cores](keeping-cores-awake.md) lose more to a busy host. Those loops are milder than steal, since the kernel can move a thread away from them.

@@ -308,7 +308,7 @@ The mean alone passed a factor of eight in four cuts. A count of doubled cuts wa
 
 | test | what it lets pass |
 | --- | --- |
-| Stories that are told up to four times | A needless fallback, refusal or load that shows in half of all tellings fails one run in 16. So does a miss or a primary's row in a telling that fell back. Any other wrong value fails at once. |
+| Stories that are told up to four times | A needless fallback, refusal or load that shows in half of all tellings fails one run in 16. So does a miss or a primary's row in a telling that fell back. Any other wrong value fails at once. [Mended since](#after-an-audit-of-ci). |
 | The two tests of the join's law | In 29 of 10,000 seeds they ignore the value, for [a row that no record has](a-ttl-change-beside-a-fill.md). Both fail if a freed fill never takes its row back. |
 | The end of a simulated restore | Convergence is timed up to 3 s later, while a node says that it doubts its disks. That is the node's own word. |
 | `TestRandomPipelinesMatchValkeys` | Its nodes have no race detector, and no connection outlasts one story. |
@@ -324,3 +324,67 @@ The mean alone passed a factor of eight in four cuts. A count of doubled cuts wa
 - Tests that `INCR` and its kin are refused use commands that still are. Django's and the fakes' tests follow suit.
 - The dead loader, the slow loaders, Django's old session, the fake's greeting, the read rule's helpers and the tests of copies keep their assertions.
 - The simulator excuses a loss on a shard only after the operator has accepted it, and otherwise requires that nothing is given up.
+
+## After an audit of CI
+
+A model read CI at 2ca5181a for tests that fail without a flaw, or pass with one. Another made the changes below, and gave each a deliberate flaw. **No second model has checked them yet.** No fault test's limit, workload or seed has changed, but for the twelve cuts.
+
+### Tests that failed without a flaw
+
+| test | now | the flaw that fails it |
+| --- | --- | --- |
+| `TestSessionsThatCrossACutSpareLocalOnes` | One cluster. No local session may be refused or read a wrong value, and reads on their own connection have 100 ms. | A node sleeps for 120 ms in one read of 2,000. |
+| Its ratio | `TestSessionsThatCrossACutDelayNoLocalOnes` requires the factor of two [in virtual time](a-ratio-of-two-tails.md#in-virtual-time). | See there. |
+| `TestOneReadCannotFillMemory` | Its set-up writes have IDs, and a read that gets `CLUSTERDOWN` goes again. Every `GET` must in the end give the whole value; all could be refused before. | Not tried. |
+| `TestSlowHandlerHoldsTheSenderBack` | It runs over pipes on synctest's clock. The handler blocks for 30 s, and the session must outlast that. The old one also blocked new connections; we could not make it fail. | The sender ignores its credit. |
+| `TestABatchForADeadGroupIsRefusedWithoutTheNode` | Its set-up stuck in 10 of 10 runs at once. Each batch followed the last one's refusal, and so was the next trial. A second connection now sends during a trial, and 80 of 80 pass. Its assertions are the same. | Not tried. |
+
+### Conformance stories
+
+No story is told twice. The 47 that were passed 376 of 376 times under `scripts/stalled`. The flaws are in the Go client.
+
+| story | now | the flaw that fails it |
+| --- | --- | --- |
+| Those of rows | Their clients reach servers through relays that send a command again after `TRYAGAIN`, so a stall causes no fallback. Any fallback that a story did not cause fails it. | Not tried. |
+| `loadIsShared`, `pageIsShared`, `slowLoader` | A relay keeps the lease for its first holder. There must be one load, where three passed. The server itself must make a caller wait, and renewals must come within a term. | No lease is asked for. The server gives one to all. Renewals are 600 ms apart. A slow load's TTL is not stretched. |
+| `slowClock`, `slowLink`, `verySlowLoader`, `mergeBeforeAFallback`, `racingDecisions` | Their assertions are errors again. | The first two: a slow reading is trusted; copies have no ration, and large values no patience. |
+| `refusalBesideACopy` | One try, where it had twenty. `TRYAGAIN` passes only after the client's 500 ms. | The client does not wait. |
+| `lateAnswer` | It counts the copies of the first 400 ms, which a stall can only lower. | Copies do not back off. |
+| `turnedAwayTwice`, `refusals` | They count the tries on one connection, since a stall's copies take others. A final refusal may have one. | A third try. `OOM` is retried. |
+| `callGoesAbroad` | Half of the reads may go abroad, as before, but of 24 in 2.4 s. Each of the local session's rounds follows a crossing. | Any session follows a trail. Reads keep to it for 10 s. |
+
+A relay also passes `+WAITED` on with the reply that follows it. It had taken that line for the reply.
+
+### Checks that judged nothing
+
+| test | now | the flaw that fails it |
+| --- | --- | --- |
+| `TestThousandsConnectToANewProcess` | It requires the value. | Every read misses. |
+| `beside` | The other client's read may not be refused. `TestLargeRepliesAreCountedBeforeTheyAreBuilt` sends a refused large read again, until all twenty are answered. | The small read gets an error. |
+| `TestHealingAfterEveryKeyWasOverwritten` | Its reads are also held to 100 ms. | One read in ten sleeps for 160 ms. |
+| `served`, and the witness's `checkCalls` | A stall excuses only its own length of a late read. | A doctored record, in each. |
+| `TestABusyNodeDoesNotTakeItselfForPaused` | Refusals in a stall count against the 1%. | Not tried. |
+| `converges` | It times the reply that agrees. | Not tried. |
+| `TestFillLosesToWritesThatItsMissDidNotSee`, `TestLargeReadsAreAnswered` | Their waits for a write to show have 1 s each, so the first is now a timed test. | Not tried. |
+| `TestDeletesOutliveACutThatIsLongerThanTheirTombstones` | It is new, and cuts for 75 s in CI. | A replica purges by its own clock. |
+| `TestALargeCrowdOnAWipedNodeIsAnsweredInTime`, `TestAFirewallThatResetsDelaysNoBacklog` | They are held to their limits, with `-long`. Their bugs did not show in two runs each: the worst were 93 ms and 0.95 s. | Not tried. |
+| `TestRepeatedCutsDelayNoBacklog` | It fails if its bug does not show. | Not tried. |
+| The witness's test | It requires every promise without a time limit to be checked and kept, aborted decisions and barriers too. | Not tried on a cluster. |
+| The witness | It judges the size of shoppers' tokens, and the times and refusals of their ordinary reads. A pause excuses no lost mark. `one-machine.sh` needs a third of its moves to succeed. | Doctored records, but for the moves. |
+| `test/known` | Each script must fail, and pass with `CONTROL=1`. The far read's script cuts up to ten times. | The flood's script, whose bug did not show. |
+| `test/report` | In CI, a skip fails unless its reason is listed. | `TestOnlyAListedSkipPassesInCI` |
+
+### Still weaker, or idle
+
+| test | what it lets pass |
+| --- | --- |
+| Three scripts of `test/known` | Their verdicts are times, so they run only with `TIMED=1`. The flood's took 21 ms on six cores, where 100 would show its bug. |
+| The stories of rows | They never run with the default of 300 ms before a fallback, nor with a real map of the region. |
+| The crowds among them | A server whose leases end early, unless it never makes a caller wait. `TestLoadsOnRealServers` still tries again with a new key. |
+| `slowServer`, `syncBeforeARow`, `wantReadsAt`, and the fault tests of short stalls | They still repeat a step until it goes right. |
+| `TestARefusedAtomicWriteHarmsNoOtherGroup` | New sessions may miss for 60 s. |
+| `TestRegionRestoredFromBackup`, torn | It heals first, since the group waits for that. So its young session no longer reads behind the cut. |
+| The canary | It shares the load's process. A silent write is never judged, nor are the reads of a long link's backlog. |
+| The witness | It does not judge refused decisions, since its record lacks the moves of a home. |
+| The simulator | `mayLoseUnnoticed` excuses every shard, 2% of histories may go unjudged, and no fixed seed has both scopes and decisions. |
+| The other rows of [Still weaker](#still-weaker) | They are unchanged. |

@@ -14,7 +14,7 @@ func TestDeletesOutliveACutThatIsLongerThanTheirTombstones(t *testing.T) {
 	t.Parallel()
 	const length = 75 * time.Second
 	r := start(t, 2, 3)
-	l, regions := r.startLoad(), r.file.Regions()
+	regions := r.file.Regions()
 	r.session(r.file.Nodes[0]).mustWrite(history.Set, slices.Concat(names(regions[0], 80), names(regions[1], 80))...)
 	r.outlast(r.file.Nodes)
 	r.fault("cut", regions[1])
@@ -27,6 +27,7 @@ func TestDeletesOutliveACutThatIsLongerThanTheirTombstones(t *testing.T) {
 		deleted = append(deleted, keys...)
 	}
 	time.Sleep(length)
+	l := r.startLoad()
 	for name, action := range map[string]string{"us-east-2": "wipe", "us-west-3": "restart"} {
 		r.fault("kill", name)
 		r.fault(action, name)
