@@ -26,6 +26,8 @@ type admission struct {
 	awaited stamp.Vector
 	// unheard has a bit for each live region that was Unheard at the last tick.
 	unheard uint8
+	// cutOffAt is when the node, missing some region, was last cut off from its own too.
+	cutOffAt stamp.Time
 }
 
 var (
@@ -201,6 +203,14 @@ func (g *Gateway) listenToRegions() {
 			g.unheard |= 1 << r
 		}
 	}
+	if g.unheard != 0 && g.CutOff() {
+		g.cutOffAt = g.env.Now
+	}
+}
+
+// silenceOf returns how long region r is known to have been silent. While the node was cut off itself, it could not tell.
+func (g *Gateway) silenceOf(r stamp.Region) stamp.Time {
+	return g.env.Now - max(g.env.Cut[r], g.cutOffAt)
 }
 
 // listen reports how well region r is heard. After a pause of its own the gateway has yet to

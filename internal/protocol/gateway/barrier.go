@@ -127,7 +127,7 @@ func (g *Gateway) regionsOf(m token.Mark) (regions uint8, _ error) {
 		case !live:
 			return 0, lostBecause("its mark names region %s, which was retired", g.regionName(r))
 		case r != g.home && g.listen(r) == nodeview.Unheard:
-			if !m.Cookie || g.env.Now-g.env.Cut[r] < cookieSilence {
+			if !m.Cookie || g.silenceOf(r) < cookieSilence {
 				return 0, g.cutOffFrom(r)
 			}
 		case r != g.home && g.far.ops >= maxInFlight/4:
