@@ -14,6 +14,8 @@
 
 Making `WATCH` a decision was the other option. Both looks would then be one replica's, but each `WATCH` would cross to the home, and a purged tombstone would still need a rule.
 
+**A bug of the first fix**, found by a model testing restores. A replica of a new cluster serves before it has settled anything, so its first watches looked a minute old and failed. That test now applies only once the decider has purged some tombstone. `TestAWatchOfANewKeyHoldsInANewCluster` shows it. In an older cluster, a watch can still fail once in a new region's first moments.
+
 **Cost.** A transaction on a key that has no record at all fails if its `WATCH` is over a minute old. The peer protocol changes.
 
 **Tests.** `TestAWatchFailsIfAValueCameAndWentBeforeItArrived`, `TestAWatchFailsIfAValueCameAndWasForgotten` and `TestAWatchOfAKeyThatSomeReplicasEvictedHoldsByItsSecondTry`.

@@ -101,3 +101,16 @@ func TestAWatchOfAKeyThatSomeReplicasEvictedHoldsByItsSecondTry(t *testing.T) {
 		}
 	}
 }
+
+// A replica serves a moment before it has settled anything.
+func TestAWatchOfANewKeyHoldsInANewCluster(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		read := w.watchKey(w.machines[0], [][]byte{seat})
+		op := plainDecision("SET", "mine")
+		op.Watch, op.Token = read.Watched(0), read.Token
+		if op.Watch.Settled = (stamp.Vector{}); !w.insist(w.machines[0], op).Results[0].Found {
+			w.failf("needless conflict: nothing had written the key")
+		}
+	})
+}

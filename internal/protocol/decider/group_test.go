@@ -121,6 +121,7 @@ func (*member) Secure(wire.Positions, stamp.Time) bool { return true }
 func (*member) SettledThrough() stamp.Time             { return 0 }
 func (*member) LostAt() stamp.Time                     { return 0 }
 func (*member) Full() bool                             { return false }
+func (*member) Forgot() bool                           { return false }
 func (*member) Evicts() bool                           { return false }
 func (m *member) Patience() stamp.Time                 { return stamp.Time(m.group.IntN(4000)) }
 

@@ -45,6 +45,8 @@ type Replica interface {
 	// Full reports whether some replica of the shard is short of memory, and Evicts whether one may have evicted a value.
 	Full() bool
 	Evicts() bool
+	// Forgot reports whether the replica has ever purged a tombstone.
+	Forgot() bool
 	// Patience returns about how long a sound peer takes over a step. It differs from call to call.
 	Patience() stamp.Time
 

@@ -26,7 +26,7 @@ func (d *Decider) holds(w *wire.Watch, c *cell, b *batch) bool {
 	var same bool
 	switch {
 	case mvcc.Blank(base.Version): // a value may have come and gone, if its tombstone can have been purged since
-		same = settled >= b.Since-d.Env.Tuning.Grace
+		same = !d.Replica.Forgot() || settled >= b.Since-d.Env.Tuning.Grace
 	case w.Evicted && !w.Version.Less(base.Version):
 		same = !mvcc.Decided(base) || !c.state.Found && base.Expires < settled
 	case c.state.Found:

@@ -161,6 +161,8 @@ func (s *decisions) Full() bool {
 
 func (s *decisions) Evicts() bool { return s.neighbours.hasHoles() }
 
+func (s *decisions) Forgot() bool { return s.store.Forgot }
+
 func (s *decisions) Patience() stamp.Time {
 	return s.syncAfter() + stamp.Time(s.env.Rand.Int64N(int64(s.patience())))
 }
