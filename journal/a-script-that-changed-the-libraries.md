@@ -16,4 +16,6 @@
 
 **Cost.** That, and 24 KB of garbage for each run in place of 4 KB. `pairs(_G)` lists the globals in the order of their first use.
 
+**A bug of the first fix**, found by an independent model testing it. The new machine counted towards the limit of work, so a transaction of 700 short scripts was refused. It now counts only towards the size of a batch. `TestATransactionTakesAThousandShortScripts` shows that.
+
 **Tests.** `TestRunsShareNoTable`, which turns the read-only checks off, and `TestAnAssignmentReachesNoLibrary`.

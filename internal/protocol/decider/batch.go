@@ -134,7 +134,7 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 	next, changed := cell.state, false
 	if c.reply = c.reply[:0]; c.Watch == nil || d.holds(c.Watch, cell, b) {
 		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
-		b.work += d.Commands.Work() + d.Commands.Compiling()
+		b.work += d.Commands.Work() + d.Commands.Preparing()
 		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way
 	}
 	if b.full && c.writes && (!changed || !frees(&cell.state, &next)) { // even a receipt takes room

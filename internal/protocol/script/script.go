@@ -90,6 +90,7 @@ func newMachine(s keycmd.Script) *machine {
 		SkipOpenLibs: true, CallStackSize: maxDepth, MinimizeStackMemory: true,
 		RegistrySize: 128, RegistryGrowStep: 1024, RegistryMaxSize: 4 * maxResults,
 	})}
+	s.Prepare(machineWork)
 	m.SetContext(meter{context.Background(), m})
 	m.openGlobals()
 	return m
@@ -97,7 +98,7 @@ func newMachine(s keycmd.Script) *machine {
 
 // define puts functions in a table, and freezes it.
 func (m *machine) define(t *lua.LTable, functions map[string]function) *lua.LTable {
-	m.spend(tableWork + len(functions)*fieldWork)
+	m.script.Prepare(tableWork + len(functions)*fieldWork)
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
 		t.RawSetString(name, m.wrap(functions[name]))
 	}
@@ -161,7 +162,6 @@ func (*Interpreter) Run(dst keycmd.Reply, s keycmd.Script) (keycmd.Reply, error)
 	}
 	m, reply := newMachine(s), dst
 	m.Push(m.NewFunction(func(*lua.LState) int {
-		m.spend(machineWork)
 		reply = m.appendReply(dst, m.call(m.NewFunctionFromProto(program)), 0)
 		return 0
 	}))

@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -235,5 +236,13 @@ func TestAWalkMissesNoFieldAfterARemoval(t *testing.T) {
 		if reply, _ := eval(newRunner(), source); reply != ":36" {
 			t.Errorf("%s gave %s", source, reply)
 		}
+	}
+}
+
+func TestATransactionTakesAThousandShortScripts(t *testing.T) {
+	one := testutil.Must(keycmd.EncodeScript(nil, []byte(`return redis.call("INCR", KEYS[1])`), nil, false))
+	all := testutil.Must(keycmd.EncodeTransaction(nil, slices.Repeat([][]byte{one}, 1000)))
+	if reply, next, _ := newRunner().Run(nil, keycmd.Call{Key: []byte("k"), Command: all}, keycmd.State{}); string(next.Value) != "1000" {
+		t.Errorf("it gave %.100q", reply)
 	}
 }

@@ -34,7 +34,7 @@ const (
 	workPerArg     = 100
 	workPerItem    = 8
 	bytesPerWork   = 4
-	// workPerSourceByte is for compiling a script. The others are for reading a number.
+	// workPerSourceByte is for preparing a script. The others are for reading a number.
 	workPerSourceByte = 200
 	workPerDecimal    = 1000
 	workPerDigit      = 30
@@ -120,9 +120,9 @@ type Runner struct {
 	// broken is the limit that the call has passed, which undoes all of it.
 	broken error
 	words  [][]byte
-	// sources has the call's different scripts, and compiling is the work of those that were in no cache.
+	// sources has the call's different scripts, and preparing is the work to compile them and set them up.
 	sources   [][]byte
-	compiling int
+	preparing int
 }
 
 // Run appends the command's reply to dst, and returns the key's next state. A failure is a reply
@@ -133,7 +133,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	}
 	s.Replaced = false
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
-	r.compiling = 0
+	r.preparing = 0
 	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
 		r.transaction(call.Command[1:])
 	} else {
@@ -154,8 +154,8 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 // Work estimates how many nanoseconds the last Run took.
 func (r *Runner) Work() int { return r.work }
 
-// Compiling estimates how many more it took, for scripts that were in no cache.
-func (r *Runner) Compiling() int { return r.compiling }
+// Preparing estimates how many more it took to compile its scripts, and set them up.
+func (r *Runner) Preparing() int { return r.preparing }
 
 // Deleted reports whether the last Run deleted its key, even one that had no value and so did not change.
 func (r *Runner) Deleted() bool { return r.deleted && r.broken == nil }

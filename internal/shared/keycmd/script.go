@@ -86,7 +86,10 @@ func (s *Script) Spend(work int) error {
 }
 
 // Compiled notes that the script was in no cache. That must not change the outcome, so it is not spent.
-func (s *Script) Compiled() { s.runner.compiling += workPerSourceByte * len(s.Source) }
+func (s *Script) Compiled() { s.Prepare(workPerSourceByte * len(s.Source)) }
+
+// Prepare counts work that sets a run up, and is no part of the script's limit.
+func (s *Script) Prepare(work int) { s.runner.preparing += work }
 
 // Call appends the reply to a command, whose words include its key. An error must end the script.
 func (s *Script) Call(dst Reply, words [][]byte) (Reply, error) {
