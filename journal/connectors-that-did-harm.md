@@ -14,3 +14,5 @@
 **Open: one large response ends a browser's fallback.** A Go response over 256 KiB is a stream, so its browser keeps a mark, and does not fall back while that cannot be resolved. The cookie leaves with the header, and the handler may set a value afterwards; nothing later can tell the browser that it did not. To fall back past the mark could hide that value, and to end the cookie early would lose a long download's writes. So no fix keeps the other promises, and none was tried. Serve large files outside the middleware, or as publicly cacheable.
 
 **Tests.** `marks.test.ts`, the conformance story "what a sync leaves for other clusters ends no stream", `TestAMarkForOtherClustersLeavesTheFallback`, and `test_stream_that_is_broken_off_has_no_orderly_end_under_a_server_without_chunks`.
+
+**Open, with several clusters.** Every open cluster must pin a stream and stamp a message, so one that is down stops both for sessions that never use it. And a mark for every region that arrives in mid-stream, as in Node.js after a callee's stream that ends with its connection, aborts the stream, since the header may lack one of the callee's clusters. Both are refusals. No fix was tried. `test_open.py`, `marks.test.ts` and `wphttp`'s `open_test.go` have the cases that are expected to fail.

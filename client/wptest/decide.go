@@ -33,16 +33,23 @@ func (m *model) decide(key, tokens, id string, words []string) ([]byte, error) {
 	if !again {
 		first.at = m.newest(key, func(int) bool { return true })
 		reply, next, changed := m.run(key, first.at, command)
+		m.addPastOf(seen, first.at)
 		if first.reply = reply; changed {
 			first.at = len(m.writes)
-			m.writes = append(m.writes, m.decided(key, next))
+			m.writes = append(m.writes, m.decided(key, next, seen.SetBit(seen, first.at, 1)))
 		}
 		m.receipts[[2]string{key, id}] = first
 	}
-	for i := range max(first.at+1, m.settled) { // what that write depends on is among those before it
-		seen.SetBit(seen, i, 1)
-	}
+	m.addPastOf(seen, first.at)
 	return m.wrap(seen, first.reply), nil
+}
+
+// addPastOf adds the settled writes, and the one at a place, if any, with all that it depends on.
+func (m *model) addPastOf(seen past, at int) {
+	m.addSettled(seen)
+	if at >= 0 {
+		seen.Or(seen, m.writes[at].past)
+	}
 }
 
 // inspect answers a WP.READ.
@@ -94,9 +101,9 @@ func (m *model) run(key string, at int, command []byte) (_ keycmd.Reply, next ke
 	return runner.Run(nil, keycmd.Call{Key: []byte(key), Command: command, Now: m.began + stamp.Span(m.now)}, state)
 }
 
-func (m *model) decided(key string, state keycmd.State) write {
+func (m *model) decided(key string, state keycmd.State, seen past) write {
 	w := m.newWrite(key, nil, nil)
-	w.at, w.date = m.now, dates.Add(1)
+	w.at, w.date, w.past = m.now, dates.Add(1), seen
 	if state.Found {
 		w.value, w.kind = append([]byte{}, state.Value...), state.Type
 	}

@@ -13,6 +13,7 @@ import (
 
 func init() {
 	addStory("a write beats the session's earlier one that had no answer", unansweredWrite)
+	addStory("a fake's decision shows only what its key depends on", decisionInAFake)
 	addStory("a message takes the latest of its stamps", copiedStamp)
 }
 
@@ -62,4 +63,16 @@ func copiedStamp(s *stage) {
 		both.headers[spellings[1-i%2]] = "none"
 		s.want("!BADID", s.east, both.identify(0, s.set("k", "unstamped")))
 	}
+}
+
+func decisionInAFake(s *stage) {
+	fake := []string{"fake"}
+	incr := func(key string) step { return step{Op: "decide", Value: "incr", Key: s.key(key), Args: []string{"1"}} }
+	s.want("ok ok", fake, s.set("fare", "399"), step{Op: "atomic", Keys: []string{s.key("seats"), s.key("rows")}, Value: "1", Key: s.key("draft")})
+	s.token = "new"
+	s.want("1 nil", fake, incr("requests"), s.get("fare"))
+	s.want("2 399,1", fake, incr("seats"), s.mget("fare", "rows"))
+	s.want("2", fake, incr("requests"))
+	s.token = "new"
+	s.want("3 399", fake, incr("requests"), s.get("fare"))
 }

@@ -71,6 +71,8 @@ interface Write {
   step?: number;
   /** The places of writes that came before a message's, and were made after it. */
   losesTo?: number[];
+  /** Its session's, just after it. */
+  past?: bigint;
   /** Is set for a cached absence, to its generation. */
   noRow?: string;
   /** Stands in place of the value of a hash or a set. */
@@ -151,10 +153,12 @@ class Model implements Backend {
   /** The fake is the key's home, so a decision sees every write of the key. */
   #decideOnce(key: string, token: Argument | undefined, words: Argument[]): unknown {
     const id = words[0] === "ID" ? JSON.stringify([key, this.#messageOf(words.splice(0, 2)[1])]) : "";
+    const [past, read] = [this.#withSettled(this.#pastOf(token)), this.writes[this.#newest(key, EVERY_WRITE)]];
     const [reply, place] = this.#receipts.get(id) ?? this.#decide(key, words);
     if (id) this.#receipts.set(id, [reply, place]);
-    // What that write depends on is among those before it.
-    return [this.#tokenOf(this.#withSettled(this.#pastOf(token)) | ((1n << BigInt(place + 1)) - 1n)), reply];
+    const last = this.writes[place];
+    if (last) last.past ??= past | (read?.past ?? 0n) | (1n << BigInt(place));
+    return [this.#tokenOf(past | (last?.past ?? 0n)), reply];
   }
 
   #decide(key: string, [name, ...args]: Argument[]): [reply: Reply, place: number] {
@@ -296,9 +300,11 @@ class Model implements Backend {
   }
 
   #writeAll(token: Argument | undefined, ops: Argument[]): string {
+    const first = this.writes.length;
     for (const [verb, key, value, ...options] of changes(ops)) {
       token = this.#write(token, this.#newWrite(String(key), verb === "DEL" ? undefined : value, options));
     }
+    for (const write of this.writes.slice(first)) write.past = this.#pastOf(token);
     return String(token);
   }
 
@@ -343,7 +349,8 @@ class Model implements Backend {
 
   #write(token: Argument | undefined, write: Write): string {
     const past = this.#pastOf(token);
-    return this.#tokenOf(this.#withSettled(past) | (1n << BigInt(this.writes.push(write) - 1)));
+    write.past = this.#withSettled(past) | (1n << BigInt(this.writes.push(write) - 1));
+    return this.#tokenOf(write.past);
   }
 
   /** The place of the last visible write of a key that loses to no other, or -1. */

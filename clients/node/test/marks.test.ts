@@ -8,7 +8,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { WebSocket, WebSocketServer } from "ws";
 import { Gate, MAX_WAITING_LENGTH } from "../src/gate.js";
-import { FakeClient, type Handle, HEADER, middleware, requestHeaders, Session } from "../src/index.js";
+import { Client, FakeClient, type Handle, HEADER, middleware, requestHeaders, Session } from "../src/index.js";
 import { Outlet } from "../src/outlet.js";
 import { serve, service, signal } from "./serve.js";
 
@@ -110,4 +110,14 @@ test("a WebSocket whose server sends no token is refused", async (t) => {
   const socket = new WebSocket(`ws://127.0.0.1:${(server.address() as AddressInfo).port}`, { headers: requestHeaders(new Session()) });
   t.after(() => (socket.terminate(), server.close()));
   await assert.rejects(once(socket, "open"), { code: "NOTOKEN" });
+});
+
+// Reading a stream that ends with its connection gives a session that mark.
+test("with several clusters, a stream outlasts a mark for every region", { todo: "its header may lack a cluster that the callee used" }, async (t) => {
+  const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, severalClusters: true });
+  t.after(() => client.close());
+  const { session } = client.using(new Session());
+  const outlet = new Outlet(session);
+  session.merge("open");
+  await outlet.cover();
 });

@@ -176,3 +176,24 @@ def test_lease_is_not_renewed_once_the_start_of_its_renewals_is_interrupted() ->
     with Session(), pytest.raises(TimeIsUp):
         finish(commands.get_or_load("fare", pytest.fail, None, start))
     assert finish(renewals[0]()) is False
+
+
+def test_session_is_not_left_locked_by_a_handler_that_runs_just_after_it_is_taken() -> None:
+    class Interrupted:
+        """As in Python 3.14."""
+
+        def acquire(self) -> None:
+            lock.acquire()
+            raise TimeIsUp
+
+        def release(self, *_: object) -> None:
+            lock.release()
+
+        __enter__, __exit__ = acquire, release
+
+    session, lock, stand_in = Session(), threading.Lock(), Interrupted()
+    vars(session)["_lock"] = stand_in
+    for call in (session.export, session._branches, lambda: session.merge("new"), lambda: session._advance((), "new")):
+        with pytest.raises(TimeIsUp):
+            call()
+        assert not lock.locked()

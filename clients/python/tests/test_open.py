@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from conftest import Cluster
 
-from waypoint import Client
+from waypoint import Client, WaypointError
 
 pytestmark = pytest.mark.usefixtures("session")
 
@@ -30,3 +30,20 @@ def test_missing_rows_cost_a_user_that_may_only_read_no_hits(cluster: Cluster) -
         reader.get_or_load_rows([f"fare:open:missing:{i}" for i in range(100)], load)
         reader.get_or_load_rows(cached, load)
     assert not loaded
+
+
+@pytest.mark.xfail(
+    reason="every open cluster must stamp a message and pin a stream, whether the session uses it or not"
+)
+def test_outage_of_an_unused_cluster_stops_no_message(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def refuse(*_: object) -> str:
+        raise WaypointError("UNAVAILABLE", "the cluster is down")
+
+    tls = ssl.create_default_context(cafile=Path(cluster.keys, "ca.pem"))
+    password = Path(cluster.keys, "client-password").read_text().strip()
+    with (
+        Client(cluster.addrs, several_clusters=True) as used,
+        Client([cluster.secured], several_clusters=True, tls=tls, password=password) as unused,
+    ):
+        monkeypatch.setattr(unused._commands, "stamp", refuse)
+        used.message_headers()

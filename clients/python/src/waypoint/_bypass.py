@@ -13,6 +13,7 @@ import threading
 import time
 
 from ._group import GROUP_PREFIX
+from ._locks import locked
 from .errors import WaypointError
 from .session import Session
 
@@ -26,22 +27,27 @@ class Fallbacks:
     def __init__(self) -> None:
         self.count = 0
         self._warn_at = -math.inf
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
 
     def note(self, key: bytes, cause: WaypointError) -> None:
         """Tells the operator, and the current session."""
         if key.startswith(GROUP_PREFIX.encode()):
             return
         mark(key)
-        with self._lock:
-            self.count += 1
-            if time.monotonic() < self._warn_at:
-                return
-            self._warn_at = time.monotonic() + _WARN_EVERY
+        if not self._count_one():
+            return
         told = cause.code if cause.code == "NOPERM" else cause  # that text quotes the key
         logging.getLogger("waypoint").warning(
             "rows are coming from the database without being cached (%d so far): %s", self.count, told
         )
+
+    @locked
+    def _count_one(self) -> bool:
+        """Returns whether a warning is due."""
+        self.count += 1
+        if due := time.monotonic() >= self._warn_at:
+            self._warn_at = time.monotonic() + _WARN_EVERY
+        return due
 
 
 def bypassed_keys(tokens: list[str]) -> int:

@@ -8,6 +8,7 @@ from weakref import WeakKeyDictionary
 
 from ._commands import Commands
 from ._io import finish
+from ._locks import holding
 from ._token import cluster_of
 from .session import Session
 
@@ -15,7 +16,7 @@ T = TypeVar("T")
 Work = Callable[[Commands], Coroutine[Any, Any, T]]
 
 _open: WeakKeyDictionary[Commands, None] = WeakKeyDictionary()  # the oldest first
-_lock = threading.Lock()
+_lock = threading.RLock()
 
 
 class Runner(Protocol):
@@ -33,19 +34,16 @@ async def in_loop(home: Commands, work: Work[T], /) -> T:
 
 
 def opened(client: Commands) -> None:
-    with _lock:
-        _open[client] = None
+    holding(_lock, _open.setdefault, client, None)
 
 
 def closed(client: Commands) -> None:
-    with _lock:
-        _open.pop(client, None)
+    holding(_lock, lambda: _open.pop(client, None))
 
 
 async def of(session: Session, run: Runner, given: Commands | None = None) -> list[Commands]:
     """The given client, the session's last, or else the oldest. If that has several clusters, also one of each."""
-    with _lock:
-        clients = list(_open)
+    clients = holding(_lock, lambda: list(_open))
     first = given or (session._last_client if session._last_client in clients else next(iter(clients), None))
     if not first or not first.backend.several_clusters:
         return [first] if first else []

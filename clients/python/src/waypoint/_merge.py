@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
+from ._locks import holding, locked
 from ._region import Backend
 from ._token import NEW, has_values, names_cluster_of
 from .errors import WaypointError
@@ -46,7 +47,7 @@ class Merger:
     def __init__(self, backend: Backend, run_traced: Callable[..., Awaitable[Any]]) -> None:
         self._backend, self._run_traced = backend, run_traced
         self._turns: WeakKeyDictionary[Session, _Turns] = WeakKeyDictionary()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self.last_token = NEW
         """That of the last reply, which names the client's cluster."""
 
@@ -114,8 +115,7 @@ class Merger:
     async def down_to(self, most: int, session: Session, patience: Patience) -> None:
         if session._count() <= most:
             return
-        with self._lock:
-            turns = self._turns.setdefault(session, _Turns())
+        turns = holding(self._lock, self._turns.setdefault, session, _Turns())
         came, pause = turns.begun, _MIN_POLL
         while session._count() > most and turns.ended <= came:
             if (left := patience.deadline - time.monotonic()) <= 0:
@@ -131,12 +131,12 @@ class Merger:
                 await self._backend.sleep(min(pause, left))
                 pause = min(2 * pause, _MAX_POLL)
 
+    @locked
     def _take_turn(self, turns: _Turns) -> int | None:
-        with self._lock:
-            if (now := time.monotonic()) < turns.held_until:
-                return None
-            turns.begun, turns.held_until = turns.begun + 1, now + _TURN
-            return turns.begun
+        if (now := time.monotonic()) < turns.held_until:
+            return None
+        turns.begun, turns.held_until = turns.begun + 1, now + _TURN
+        return turns.begun
 
     async def _merge(self, session: Session, turns: _Turns, patience: Patience) -> None:
         tokens, merged = session._branches(), ""

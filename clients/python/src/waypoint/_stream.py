@@ -11,6 +11,7 @@ from typing import Any
 
 from . import _homes
 from ._commands import Commands
+from ._locks import holding, locked
 from ._token import ALL, COPY_MARK, NEW, SEPARATOR, is_mark_for_all, is_region_mark
 from .errors import WaypointError
 from .session import Session
@@ -21,6 +22,7 @@ class Outlet:
 
     def __init__(self, session: Session, run: _homes.Runner, client: Commands | None = None) -> None:
         self._session, self._run, self._client = session, run, client
+        self._lock = session._lock
         self._homes: list[Commands] = []
         self._heard: list[str] = []
         self._failure: WaypointError | None = None
@@ -45,20 +47,20 @@ class Outlet:
         renew = renewer(self._session, header)
         return partial(self._from_peer, renew) if renew else None
 
+    @locked
     def _from_peer(self, merge: Callable[[], None]) -> None:
         """The same mark from anywhere else stands for writes that the peer may lack."""
-        with self._session._lock:
-            had_all = self._pinned.mark_merges == self._session._mark_merges
-            merge()
-            if had_all and self._pinned.marks_for_all == self._session._marks_for_all:
-                self._pinned = self._pinned._replace(mark_merges=self._session._mark_merges)
+        had_all = self._pinned.mark_merges == self._session._mark_merges
+        merge()
+        if had_all and self._pinned.marks_for_all == self._session._marks_for_all:
+            self._pinned = self._pinned._replace(mark_merges=self._session._mark_merges)
 
     async def settle(self) -> None:
         """Comes before each later piece is sent, and before the end. Once it has failed, nothing more may be."""
         if self._failure:
             raise self._failure
-        with self._session._lock:
-            past, pinned, bypassed = self._session._past(), self._pinned, self._session._bypasses != self._bypasses
+        past, pinned = holding(self._lock, lambda: (self._session._past(), self._pinned))
+        bypassed = self._session._bypasses != self._bypasses
         if past.marks_for_all == pinned.marks_for_all:  # the receiver has had those, and resolves them itself
             past = past._replace(marks=[mark for mark in past.marks if not is_mark_for_all(mark)])
         new_marks = past.mark_merges != pinned.mark_merges and {*past.marks} - {*self._named}

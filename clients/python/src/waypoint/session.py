@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple, Self
 
 from . import _exit, _scope
+from ._locks import locked
 from ._token import BROKEN, MAX_MARKS, NEW, SEPARATOR, is_mark, is_mark_for_all
 from .errors import WaypointError
 
@@ -106,6 +107,7 @@ class Session:
         fork._last_client = self._last_client
         return fork
 
+    @locked
     def merge(self, token: str | None) -> None:
         """Adds the causal past of a token. Only its characters are checked here; a server checks the rest."""
         if token is None:
@@ -117,12 +119,11 @@ class Session:
         marks = dict.fromkeys(filter(is_mark, parts))
         if len(marks) > MAX_MARKS:
             raise WaypointError("BADTOKEN", f"the token has over {MAX_MARKS} marks")
-        with self._lock:
-            self._tokens.update(added)
-            self._mark_merges += bool(marks)
-            self._marks_for_all += any(map(is_mark_for_all, marks))
-            self._marks.update(marks)
-            self._broken |= BROKEN in parts
+        self._tokens.update(added)
+        self._mark_merges += bool(marks)
+        self._marks_for_all += any(map(is_mark_for_all, marks))
+        self._marks.update(marks)
+        self._broken |= BROKEN in parts
 
     def _export_to_caller(self) -> str:
         return f"{self.export()}.{BROKEN}" if self._broken else self.export()
@@ -138,37 +139,37 @@ class Session:
         except WaypointError:
             self.merge("damaged")
 
+    @locked
     def _branches(self) -> list[str]:
-        with self._lock:
-            return list(self._tokens)
+        return list(self._tokens)
 
+    @locked
     def _past(self) -> Past:
-        with self._lock:
-            return Past(list(self._tokens), list(self._marks), self._mark_merges, self._marks_for_all)
+        return Past(list(self._tokens), list(self._marks), self._mark_merges, self._marks_for_all)
 
+    @locked
     def _synced(self, sent: Past, reply: str) -> None:
         """Takes the reply to WP.SYNC. A mark that has come since may stand for later writes, so then all stay."""
         parts = reply.split(".")
         self._advance(sent.tokens, ".".join(part for part in parts if not is_mark(part)))
         left = dict.fromkeys(filter(is_mark, parts))  # for other clusters
-        with self._lock:
-            self._marks = left if self._mark_merges == sent.mark_merges else self._marks | left
-            self._mark_merges += bool(left)
+        self._marks = left if self._mark_merges == sent.mark_merges else self._marks | left
+        self._mark_merges += bool(left)
 
     def _count(self) -> int:
         return len(self._tokens)
 
+    @locked
     def _advance(self, sent: Sequence[str], reply: str) -> None:
         """Replaces the tokens that a command was sent with by that of its reply.
 
         It adds before it removes, so that an exception at any point leaves the session no less past.
         """
         added = dict.fromkeys(part for part in reply.split(".") if part != NEW)
-        with self._lock:
-            self._tokens.update(added)
-            for token in sent:
-                if token not in added:
-                    self._tokens.pop(token, None)
+        self._tokens.update(added)
+        for token in sent:
+            if token not in added:
+                self._tokens.pop(token, None)
 
 
 def join(tokens: Sequence[str], among: bool = True) -> str:

@@ -73,6 +73,7 @@ class _Write(NamedTuple):
     loses_to: int = 0  # the writes that came before a message's, and were made after it
     no_row: Word | None = None  # the generation of a cached absence
     collection: Collection | None = None  # stands in place of the value of a hash or a set
+    past: int = 0  # its session's, just after it
 
 
 _EVERY_WRITE = -1
@@ -136,6 +137,7 @@ class _Model:
             case ["WP.SYNC", str(token), *everywhere]:
                 words = ["WP.MERGE", _without_marks(f"{token}.{ALL}" if everywhere else token)]
         with self._lock:
+            first = len(self.writes)
             match words:
                 case ["WP.SET" | "WP.DEL" | "WP.ATOMIC", *_, "ID", str(write_id)]:
                     reply: Any = self._answer_once(words[:-2], write_id)
@@ -148,6 +150,9 @@ class _Model:
                     raise wrong_type()
                 case _:
                     reply = self._answer(words)
+            for place in range(first, len(self.writes)):
+                after = self._past((reply[0] if isinstance(reply, list) else reply).decode())
+                self.writes[place] = self.writes[place]._replace(past=after)
         # Keys and values are bytes, so the token is the first text. Other fakes' parts of it come back.
         for token in [word for word in words[1:] if isinstance(word, str)][:1]:
             others = "".join(f".{part}" for part, body in _bodies(token) if not body.startswith(self._header)).encode()
@@ -193,13 +198,15 @@ class _Model:
         return self._token(known | self._past(self._delivered[write].decode()))
 
     def _decide_once(self, key: Word, past: int, command: Sequence[Word]) -> list[Any]:
+        read, first = self._newest(key, _EVERY_WRITE), len(self.writes)
         if command[0] == "ID":
             write_id = (key, *self._message(str(command[1])))
             reply, place = self._receipts[write_id] = self._receipts.get(write_id) or self._decide(key, command[2:])
         else:
             reply, place = self._decide(key, command)
-        # What that write depends on is among those before it.
-        return [self._token(past | self.settled | (1 << place + 1) - 1), reply]
+        if place >= first:
+            past, place = past | 1 << place, read
+        return [self._token(past | self.settled | (self.writes[place].past if place >= 0 else 0)), reply]
 
     def _decide(self, key: Word, command: Sequence[Any]) -> tuple[Any, int]:
         """The reply, and the place of the key's last write. The fake is the key's home, so it sees every write."""
