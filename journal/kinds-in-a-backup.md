@@ -9,7 +9,7 @@
 | Of two joined backups, the older one's value came back. | Decided rows went past the note of keys whose first row had expired. With `--overwrite`, an expired row was passed over. |
 | A counter of 1000 was 1 after a restore beside clients, which exited 0. | An `INCR` came first, and the row was skipped as outdated. |
 
-**Fix.** `appendKind` in `server/dump.go` is the one place that says what a key holds, and `transfer.Kind` carries that through the file. A restore reads its keys back, and fails if a decision has left something else.
+**Fix.** `appendKind` in `server/dump.go` is the one place that says what a key holds, and `transfer.Kind` carries that through the file. A restore reads its keys back, and fails if a decision has left something else, or a load has taken a value's place.
 
 An independent model testing the operator's tools found three more:
 
@@ -17,7 +17,7 @@ An independent model testing the operator's tools found three more:
 - `--overwrite` stopped at a node that was cut off, because `MASTERDOWN` counted as final.
 - An import brought back a deleted key once its scope's only region was retired. Only that region knew that it had forgotten a key, so such a cluster now refuses files.
 
-An expired row with a revision is no longer sent unless its key has a value, so a higher revision may follow it. That costs a trip for each such row.
+An expired row with a revision is now sent last, so a higher revision may follow it.
 
 ## How a `Set` comes back
 
@@ -30,8 +30,8 @@ It must be a value, and yet lose to every write that the import did not see.
 | A fill with a flag that says "written" | Each of seven tests of `Filled` would need it too, and the record keeps a fill's 55 B. |
 | **Screen it as a fill, and log a plain write at the fill's version** | Chosen. That version lies below every write that can still arrive. The key has no history, so there is no rival to judge. |
 
-**Cost.** A restore reads each row once more. `WP.EXPORT` has two new words, which an earlier `waypoint export` refuses, and files have a new field. An earlier file lacks the kind, so its `Set`s still become rows. Its decided strings that begin with a group's generation become hints.
+**Cost.** A restore reads each row once more, and keeps 8 B for each loaded row. `WP.EXPORT` has two new words, which an earlier `waypoint export` refuses, and files have a new field. An earlier file lacks the kind, so its `Set`s still become rows. Its decided strings that begin with a group's generation become hints.
 
-**What is left.** Outside a key's home, the read may come before a racing decision does. A load that comes ahead of a `Set`'s row is not reported, since the rows of joined backups look the same.
+**What is left.** Outside a key's home, the read may come before a racing decision does. A load that found no row, or that raced the import's own write, leaves a key that looks deleted, and is not reported; see `test/known/scripts/absence_ahead_of_its_row.py`.
 
 **Tests.** `TestEveryKindOfRecordOutlastsEveryCarrier`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` and the other tests in `restoreraces_test.go`.

@@ -17,7 +17,8 @@ func TestTheHighestRevisionOfAKeyIsImportedOrElseItsFirstRow(t *testing.T) {
 		`{"key":"lower-first","rev":1,`+expired, `{"key":"lower-first","rev":2,"value":"2"}`,
 		`{"key":"unordered","rev":1,"value":"1"}`, `{"key":"unordered","rev":3,"value":"3"}`, `{"key":"unordered","rev":2,"value":"2"}`,
 		`{"key":"unrevised","value":"first"}`, `{"key":"unrevised","rev":5,"value":"5"}`,
-		`{"exported":13}`)
+		`{"key":"between","rev":1,"value":"1"}`, `{"key":"between","rev":2,`+expired, `{"key":"between","rev":3,"value":"3"}`,
+		`{"exported":16}`)
 	wantOutput(t, "cached", "import", "--dir", s.cluster.Dir(), file)
-	s.dial("us-east-1").Expect("MGET first higher-first higher-last lower-first unordered unrevised", "*[_ _ _ $2 $3 $first]")
+	s.dial("us-east-1").Expect("MGET first higher-first higher-last lower-first unordered unrevised between", "*[_ _ _ $2 $3 $first $3]")
 }

@@ -92,3 +92,17 @@ func TestAMigrationKeepsAChangeOfTTLThatCameAheadOfItsCopyElsewhere(t *testing.T
 		t.Errorf("the import gave %v, and %s:\n%s", err, difference, out)
 	}
 }
+
+// This is expected to fail, for a known issue; see journal/decisions-beside-a-migration.md.
+func TestAnIncrementThatOutlastsAMigrationIsMadeOnce(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 1)
+	b.changeOld("INCR late")
+	out, err := b.migrate(func(string) {})
+	b.do(b.regions[0], "INCR late")
+	if difference := b.difference("late"); err == nil && difference != "" {
+		t.Log("expected to fail:", difference)
+	} else {
+		t.Errorf("this passes now, so make it an ordinary test; the import gave %v:\n%s", err, out)
+	}
+}

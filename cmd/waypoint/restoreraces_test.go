@@ -18,12 +18,16 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 	for _, command := range []string{"INCR sold", "INCR seen", "SET seat bob NX", "SADD tags x", "SREM tags x", "SET same ada NX", "SET fare 455", "DEL code"} {
 		client.do(c, command)
 	}
+	client.call(c, "WP.FILL", "tax", "30", "TOKEN", string(client.call(c, "WP.LOAD", "tax", "TOKEN")[1].Text))
 	cluster.AwaitVisible(t, client.token)
 	out, err := waypoint(t, "import", "--dir", cluster.Dir(), fileOf(t,
 		`{"key":"sold","type":"string","value":"1000"}`, `{"key":"seen","kind":"written","value":"7"}`, `{"key":"seat","type":"string","value":"ada"}`,
 		`{"key":"tags","value":"y"}`, `{"key":"same","type":"string","value":"ada"}`, `{"key":"fare","kind":"written","value":"399"}`,
-		`{"key":"code","kind":"written","value":"4711"}`, `{"exported":7}`))
-	for key, lost := range map[string]bool{"sold": true, "seen": true, "seat": true, "tags": true, "same": false, "fare": false, "code": false} {
+		`{"key":"code","kind":"written","value":"4711"}`, `{"key":"tax","kind":"written","value":"35"}`,
+		`{"key":"joined","kind":"loaded","value":"newer"}`, `{"key":"joined","kind":"written","value":"older"}`, `{"exported":10}`))
+	for key, lost := range map[string]bool{
+		"tax": true, "joined": false, "sold": true, "seen": true, "seat": true, "tags": true, "same": false, "fare": false, "code": false,
+	} {
 		if err == nil || strings.Contains(out, `differs: "`+key) != lost {
 			t.Errorf("%s is lost: %v; the import gave %v:\n%s", key, lost, err, out)
 		}

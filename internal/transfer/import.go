@@ -1,14 +1,9 @@
 package transfer
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"math"
-	"slices"
 	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
@@ -24,34 +19,53 @@ func (l *Loader) Import(ctx context.Context, rows iter.Seq2[Row, error]) error {
 	return (&importer{Loader: l}).run(ctx, rows)
 }
 
-// Restore is Import for a backup. A command such as INCR that comes ahead of its key's row starts from
-// nothing, and the row is lost. So Restore fails if a decision has come first, and tells name of each such key.
-func (l *Loader) Restore(ctx context.Context, rows iter.Seq2[Row, error], name func(key string)) error {
-	m := &importer{Loader: l, name: name}
-	err := m.run(ctx, rows)
-	if len(m.overtaken) > 0 {
-		err = errors.Join(err, fmt.Errorf("%d rows may be lost, such as %.100q, because a command like INCR or SET NX reached their keys first; "+
-			"stop the clients, and import those rows with --overwrite", len(m.overtaken), slices.Min(m.overtaken)))
-	}
-	return err
-}
-
 type importer struct {
 	*Loader
-	// closed has the keys of which the cluster cannot tell that a row has come: it had expired, or was decided.
-	// Each has the revision that a later row must exceed.
+	// closed has the keys that take no later row, though the cluster could not tell: the first had expired, or was decided.
 	closed sync.Map
-	// name is nil unless the rows are a backup's. It and overtaken are guarded by the Loader's mu.
-	name      func(key string)
-	overtaken []string
+	// check, unless nil, is given each batch's rows once they are sent, but for those that a decision has stored.
+	check func(context.Context, *region, []*Row) error
 }
 
 func (m *importer) run(ctx context.Context, rows iter.Seq2[Row, error]) error {
-	err := m.spread(ctx, thatFit(rows), m.load)
+	err := m.spread(ctx, m.expiredLast(thatFit(rows)), m.load)
 	if refusedWith(err, gateway.ErrForgotten) {
 		return ErrForgotten
 	}
 	return err
+}
+
+// expiredLast holds back each key's highest expired row that has a revision. Once sent, it
+// leaves the key a history, which not even a higher revision could follow.
+func (m *importer) expiredLast(rows iter.Seq2[Row, error]) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		held := map[string]Row{}
+		var inputErr error
+		for row, err := range rows {
+			if inputErr = err; err != nil {
+				break
+			}
+			if expired, has := held[row.Key]; has {
+				if m.count(Totals{Skipped: 1}); row.Revision <= expired.Revision {
+					continue
+				}
+				delete(held, row.Key)
+			}
+			if row.Revision != 0 && m.expired(&row) {
+				held[row.Key] = row
+			} else if !yield(row, nil) {
+				return
+			}
+		}
+		for _, row := range held {
+			if !yield(row, nil) {
+				return
+			}
+		}
+		if inputErr != nil {
+			yield(Row{}, inputErr)
+		}
+	}
 }
 
 func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
@@ -65,19 +79,14 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 		if err != nil {
 			return err
 		}
-		floor, closed := m.closed.Load(row.Key)
-		if closed = closed && row.Revision <= floor.(int64); !closed && (row.Kind == Decided || m.expired(row)) {
-			m.closed.Store(row.Key, cmp.Or(row.Revision, math.MaxInt64))
-		}
-		needless, err := m.endsNothing(ctx, r, row)
-		switch {
-		case err != nil:
-			return err
-		case needless:
+		switch _, closed := m.closed.Load(row.Key); {
+		case m.expired(row) && row.Revision == 0: // one with a revision is sent, to end any lower one
+			m.closed.Store(row.Key, nil)
 			left.Expired++
 		case closed, row.Group != "" && generation == "":
 			left.Skipped++
 		case row.Kind == Decided:
+			m.closed.Store(row.Key, nil)
 			if stored, err := m.loadDecided(ctx, r, row); err != nil {
 				return err
 			} else if !stored {
@@ -105,19 +114,10 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	}
 	m.count(left)
 	done, err := r.store(ctx, commands)
-	if m.count(done); err != nil || m.name == nil {
+	if m.count(done); err != nil || m.check == nil {
 		return err
 	}
-	return m.noteOvertaken(ctx, r, append(doubtful, rows...))
-}
-
-// endsNothing reports whether a row has expired, and need not be sent to end one of a lower revision.
-func (m *importer) endsNothing(ctx context.Context, r *region, row *Row) (bool, error) {
-	if expired := m.expired(row); !expired || row.Revision == 0 {
-		return expired, nil
-	}
-	lookups, err := r.lookUp(ctx, [][]string{loadCommand(row.Key, "UNUSED")})
-	return err == nil && lookups[0].ticket != "", err
+	return m.check(ctx, r, append(doubtful, rows...))
 }
 
 // loadDecided reports whether the row was stored, or has expired.
@@ -134,25 +134,4 @@ func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) (bool, 
 	}
 	m.count(done)
 	return done.Skipped == 0, err
-}
-
-// noteOvertaken finds the rows in whose place a decision has left something else.
-func (m *importer) noteOvertaken(ctx context.Context, r *region, rows []*Row) error {
-	keys, rowOf := make([]string, len(rows)), make(map[string]*Row, len(rows))
-	for i, row := range rows {
-		keys[i], rowOf[row.Key] = row.Key, row
-	}
-	return r.dump(ctx, keys, func(page []Row) error {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		for _, ours := range page {
-			row := rowOf[ours.Key]
-			same := ours.Kind == Decided && ours.Type == row.Type && bytes.Equal(ours.Value, row.Value)
-			if ours.Kind.ofDecision() && !same && !m.expired(row) {
-				m.overtaken = append(m.overtaken, ours.Key)
-				m.name(ours.Key)
-			}
-		}
-		return nil
-	})
 }
