@@ -13,6 +13,9 @@ import (
 // rankedPageBytes is about the size of a page of pageByRank.
 const rankedPageBytes = 512 << 10
 
+// spilledPageKeys is about how many keys a page of pageByHash reads from disk.
+const spilledPageKeys = 512
+
 // page returns the keys of one step of a listing, live or not and some twice, and the next position.
 func (s *versions) page(position uint64, view *mvcc.View) (keys [][]byte, next uint64) {
 	switch cursor, rank := table.SplitPosition(position); {
@@ -25,18 +28,23 @@ func (s *versions) page(position uint64, view *mvcc.View) (keys [][]byte, next u
 	}
 }
 
-// pageByHash stops short of any district with displaced keys.
+// pageByHash stops short of any district with displaced keys, and of more spilled keys than it may read.
 func (s *versions) pageByHash(cursor uint64, view *mvcc.View) (keys [][]byte, next uint64) {
 	end := cursor
 	for more := true; more; more = end != 0 && len(keys) < listBatch {
 		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { keys = append(keys, bytes.Clone(key)) })
 	}
-	end = cmp.Or(end, table.Cursors)
+	scanned := cmp.Or(end, table.Cursors)
+	if end = scanned; s.store.SpillMayShow(view) {
+		end = min(end, cursor+1+table.Cursors*spilledPageKeys/uint64(s.spilled.Len()))
+	}
 	for district := cursor - cursor%table.DistrictCursors; district < end; district += table.DistrictCursors {
 		if s.store.Displaces(district) {
 			end = district
-			keys = slices.DeleteFunc(keys, func(key []byte) bool { return table.CursorOf(keyspace.Hash(key)) >= end })
 		}
+	}
+	if end < scanned {
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return table.CursorOf(keyspace.Hash(key)) >= end })
 	}
 	s.visitUnsettled(cursor, end, view, func(key []byte) { keys = append(keys, key) })
 	return keys, end % table.Cursors

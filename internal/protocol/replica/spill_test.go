@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -51,5 +52,38 @@ func TestACrammedNodeCapsItsLogsAsABacklogComes(t *testing.T) {
 	}
 	if logs, _ := s.HeapBytes(); logs > s.env.LogBytes || s.spilled.Len() != 9 {
 		t.Errorf("the logs hold %d bytes, and %d entries were spilled", logs, s.spilled.Len())
+	}
+}
+
+// spillMany gives a replica that has no room so many keys with one value.
+func spillMany(keys int, value []byte) *Replica {
+	s := nearlyFull()
+	s.env.ArenaBytes = 0
+	for i := range keys {
+		e := remoteEntry(start+1+stamp.Time(i), 0, 0)
+		e.Own(fmt.Append(nil, "seen:", i), value)
+		s.intake.hold(e)
+	}
+	return s
+}
+
+func TestNewKeysWithEmptyValuesNeedRoomToo(t *testing.T) {
+	if spilled := spillMany(10, nil).spilled.Len(); spilled != 10 {
+		t.Errorf("%d of ten keys were spilled, with room for none", spilled)
+	}
+}
+
+func TestAListingReadsFewSpilledKeysAtOnce(t *testing.T) {
+	const keys = 10_000
+	s, listed := spillMany(keys, []byte("1")), 0
+	for step, position := 0, uint64(0); step == 0 || position != 0; step++ {
+		var reply wire.Reply
+		if s.versions.list(position, &mvcc.Everything, start, &reply); len(reply.Values) > keys/10 {
+			t.Fatalf("a step has %d keys", len(reply.Values))
+		}
+		position, listed = reply.Position, listed+len(reply.Values)
+	}
+	if listed != keys {
+		t.Errorf("%d of %d keys were listed", listed, keys)
 	}
 }
