@@ -21,5 +21,5 @@
 //	who may do what          access, scopes
 //	arguments and errors     args, refusals, failures, cutoff, drained
 //	limits and overload      budget, input, large, overload, watch, workspace, maxclients, turns, vain, tunables
-//	writes without an ID     arrival, resend, resentpipeline, writeorder
+//	writes without an ID     arrival, resend, resentpipeline, resentread, writeorder
 package server

@@ -10,7 +10,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
-func TestNothingRunsThatGoRedisWillSendAgain(t *testing.T) {
+// dialDeadGroup connects to a node whose peers have stopped. No write may reach it.
+func dialDeadGroup(t *testing.T) *resptest.Conn {
 	r, group := startBare(t, 100), hosttest.Start(t, false)
 	h := group.Hosts[0]
 	r.Attach(&altered{h, func(op *gateway.Op) {
@@ -23,7 +24,11 @@ func TestNothingRunsThatGoRedisWillSendAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	c := r.dial()
+	return r.dial()
+}
+
+func TestNothingRunsThatGoRedisWillSendAgain(t *testing.T) {
+	c := dialDeadGroup(t)
 	expectRefusal := func() {
 		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-TRYAGAIN ") && !strings.HasPrefix(got, "-READONLY this node") {
 			t.Fatalf("a read of a dead group gave %s", got)
@@ -39,6 +44,20 @@ func TestNothingRunsThatGoRedisWillSendAgain(t *testing.T) {
 	c.Send("INCR seats\r\n")
 	for range 3 {
 		if got := resptest.Text(c.Reply()); got != "-"+errResent.Error() {
+			t.Errorf("a write behind it gave %s", got)
+		}
+	}
+}
+
+func TestNoWriteOvertakesAReadThatRedisPyWillSendAgain(t *testing.T) {
+	c := dialDeadGroup(t)
+	c.Expect("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	c.Send("GET job\r\nDEL job\r\nINCR job\r\n")
+	if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-TRYAGAIN ") && !strings.HasPrefix(got, "-CLUSTERDOWN ") {
+		t.Fatalf("a read of a dead group gave %s", got)
+	}
+	for range 2 {
+		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-TIMEOUT a read of the key ahead") {
 			t.Errorf("a write behind it gave %s", got)
 		}
 	}
