@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 const counter = "count:seats"
@@ -79,6 +81,11 @@ func TestACounterWhoseHomeIsGoneWaitsForTheOperator(t *testing.T) {
 	if _, err := r.increment(cache, time.Second); err == nil {
 		t.Error("a decision was made once its rule was removed")
 	}
+	plain := resptest.Dial(t, r.Node("us-east-1").Addr)
+	r.await("a plain decision is told of the halt", func(*control.State, control.Present) bool {
+		plain.Send("INCR " + counter + "\r\n")
+		return strings.Contains(resptest.Text(plain.Reply()), "waypoint home resume")
+	})
 	r.refuses("waypoint home resume", "status", "--check")
 	r.run("home", "resume")
 	if count, err := r.increment(cache, giveUpAfter); count != 1 || err != nil {
