@@ -277,7 +277,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [tests-that-changed](tests-that-changed.md) | which tests became looser after cd69611, and whether they had to | current |
 | [shorter-ci](shorter-ci.md) | what made CI long, and lanes for the fault suite | open |
 | [waiting-for-a-calm-machine](waiting-for-a-calm-machine.md) | how timed tests keep out of the host's busy spells, and of each other's way | current |
-| [a-ratio-of-two-tails](a-ratio-of-two-tails.md) | how a cut's cost to local sessions is told from the host's noise | current |
+| [a-ratio-of-two-tails](a-ratio-of-two-tails.md) | how a cut's cost to local sessions is told from the host's noise, and now in virtual time | current |
 | [checks-of-edc0de55](checks-of-edc0de55.md) | upgrades, schedules and long faults on one commit | open |
 | [keeping-cores-awake](keeping-cores-awake.md) | why timed tests failed on a host that seemed calm, and what cured it | current |
 | [partial-faults](partial-faults.md) | stutter, slowness and silent connections, and what they still cost | open |

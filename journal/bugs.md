@@ -59,6 +59,29 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [errors-around-a-leap](errors-around-a-leap.md) | final errors from a node whose time was behind | open |
 | [the-largest-transaction](the-largest-transaction.md) | a record that outgrew its limit and spoiled a journal | fixed |
 | [gaps-beside-the-late-fixes](gaps-beside-the-late-fixes.md) | misdated plain writes | open: through the stalled node, and two deletes' counts |
+| [a-pipeline-that-go-redis-resent](a-pipeline-that-go-redis-resent.md) | writes behind a read that a stock client resends | fixed, but for pipelines that arrive in pieces |
+| [a-write-after-an-unanswered-one](a-write-after-an-unanswered-one.md) | a cancelled write that beat its session's next | fixed, but for a session's first call |
+| [a-message-with-two-stamps](a-message-with-two-stamps.md) | a message that took another's ID | fixed |
+
+## Decisions and scripts
+
+| entry | about | state |
+| --- | --- | --- |
+| [a-results-date](a-results-date.md) | messages, late writes and a loss erased later decisions | open: writes that cannot be dated |
+| [what-a-decision-must-see](what-a-decision-must-see.md) | decisions that missed acknowledged writes, or ran after their timeout | fixed |
+| [writes-that-cross-a-decision](writes-that-cross-a-decision.md) | a message's write or an `EXPIRE` that crossed a decision | open: reads before it is mended |
+| [a-decision-that-its-region-did-not-show](a-decision-that-its-region-did-not-show.md) | another node missed an answered `INCR` | fixed |
+| [a-watch-between-two-replicas](a-watch-between-two-replicas.md) | two workers took one job, and retries never ended | fixed |
+| [a-refused-watch](a-refused-watch.md) | an unguarded `EXEC`, and a spoilt connection | fixed |
+| [halts-follow-a-key](halts-follow-a-key.md) | holds granted twice, and needless halts, after changes of home, scope or region | fixed |
+| [a-release-that-overtook-its-results](a-release-that-overtook-its-results.md) | a move of a home lost a decision | fixed |
+| [decisions-after-a-restore](decisions-after-a-restore.md) | a cluster from copied files went on deciding | fixed, but for snapshots of volumes |
+| [a-halt-that-blamed-the-replicas](a-halt-that-blamed-the-replicas.md) | the wrong error for a plain decision | fixed |
+| [receipts-that-kept-whole-replies](receipts-that-kept-whole-replies.md) | calls that changed nothing filled memory and disks | fixed, but for short replies |
+| [a-pop-refused-with-a-push](a-pop-refused-with-a-push.md) | a needless `OOM` in a pipeline | fixed |
+| [a-script-that-changed-the-libraries](a-script-that-changed-the-libraries.md) | one user's script read another's key | fixed |
+| [work-that-scripts-did-not-pay-for](work-that-scripts-did-not-pay-for.md) | a short script froze nodes, and compiled ones filled memory | fixed |
+| [a-walk-that-skipped-a-field](a-walk-that-skipped-a-field.md) | `pairs` after `table.remove` | fixed |
 
 ## Rows and transfers
 
@@ -97,7 +120,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
 | [an-export-beside-evictions](an-export-beside-evictions.md) | a backup without keys that one replica had evicted | fixed |
 | [a-lease-at-old-addresses](a-lease-at-old-addresses.md) | a fill that outlasted its first nodes | fixed |
-| [a-restore-needs-more-memory](a-restore-needs-more-memory.md) | a backup that does not fit where it came from | open |
+| [a-restore-needs-more-memory](a-restore-needs-more-memory.md) | a backup that does not fit where it came from | fixed |
 | [an-export-through-a-node-that-lags](an-export-through-a-node-that-lags.md) | a backup without another region's last writes | replaced by [one-token-for-an-export](one-token-for-an-export.md) |
 | [one-token-for-an-export](one-token-for-an-export.md) | a backup that is whole as of its start | fixed |
 | [benchmarks-that-overlap](benchmarks-that-overlap.md) | right answers that were counted as wrong | fixed |
@@ -116,6 +139,11 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [an-import-beside-a-parted-scope](an-import-beside-a-parted-scope.md) | expired keys that came back | fixed |
 | [an-export-through-a-stalling-node](an-export-through-a-stalling-node.md) | evicted keys left out, and silent HTTP ports | fixed by [one-token-for-an-export](one-token-for-an-export.md) |
 | [an-overwrite-that-crawled](an-overwrite-that-crawled.md) | decided rows that were imported one by one | fixed |
+| [a-migration-proves-its-result](a-migration-proves-its-result.md) | ways to lose data and exit 0 | fixed |
+| [kinds-in-a-backup](kinds-in-a-backup.md) | a restore that made values of rows, and rows of values | fixed |
+| [hints-of-earlier-releases](hints-of-earlier-releases.md) | an upgrade that served a deleted row | fixed |
+| [a-row-that-a-decision-touched](a-row-that-a-decision-touched.md) | rows that were no longer cached, and results that were not compressed | open: a minute without fills |
+| [rows-after-a-lost-region](rows-after-a-lost-region.md) | an import took a used key for unused | fixed |
 
 ## Clients and middleware
 
@@ -204,6 +232,15 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-chords-error-handler](a-chords-error-handler.md) | a Celery handler in one branch's session | replaced by [python-never-guesses](python-never-guesses.md) |
 | [trailers-by-host-and-port](trailers-by-host-and-port.md) | a dropped trailer, and the host's other ports | replaced by [streams-by-marks](streams-by-marks.md) |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
+| [a-default-that-was-a-fill](a-default-that-was-a-fill.md) | a `get_or_set` that erased a value | fixed for constants |
+| [a-body-that-undici-still-held](a-body-that-undici-still-held.md) | a Node.js proxy that crashed, and a WebSocket that was not followed | fixed |
+| [a-logout-that-saw-nothing](a-logout-that-saw-nothing.md) | five faults of the Express and Django stores | fixed |
+| [marks-that-were-dropped](marks-that-were-dropped.md) | nine paths to a stale read | fixed, but for a callee's second fallback |
+| [connectors-that-did-harm](connectors-that-did-harm.md) | a hang, a cut stream, a growing token, and needless refusals | fixed, but for a large response's cookie |
+| [other-servers-and-layers](other-servers-and-layers.md) | nine faults with gRPC, baggage, Echo, Daphne, uWSGI and Hypercorn | fixed |
+| [a-cut-off-node-and-a-cookie](a-cut-off-node-and-a-cookie.md) | a node that took a healthy region for silent | fixed |
+| [a-lock-left-held-in-python-3-14](a-lock-left-held-in-python-3-14.md) | a hang after a signal | fixed |
+| [a-decision-in-a-fake](a-decision-in-a-fake.md) | a fake that hid a dropped token | fixed |
 
 ## Storage and connections
 
@@ -251,6 +288,9 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [leases-in-a-row](leases-in-a-row.md) | the disk's bound between brief fills | open |
 | [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | fixed by one flight, and copies of what TCP has not delivered |
 | [logs-that-nobody-reads](logs-that-nobody-reads.md) | nodes that their logs' reader blocked or ended | fixed |
+| [getex-read-before-it-had-room](getex-read-before-it-had-room.md) | a crowd of `GETEX` passed the bound on memory | fixed |
+| [keys-that-wait-on-disk](keys-that-wait-on-disk.md) | empty values, and a page of `SCAN` with no bound | fixed |
+| [keys-with-a-byte-order-mark](keys-with-a-byte-order-mark.md) | a removed user still logged in | fixed |
 
 ## Recovery and membership
 
@@ -329,3 +369,12 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
 | [a-clock-that-a-reboot-put-right](a-clock-that-a-reboot-put-right.md) | expired values after a reboot, for one wrong clock | fixed |
 | [a-copy-whose-ends-counted-differently](a-copy-whose-ends-counted-differently.md) | a group that never came back from a loss of power | fixed |
+| [two-restarts-at-once](two-restarts-at-once.md) | two commands stopped one group | fixed |
+| [a-restart-that-went-back](a-restart-that-went-back.md) | a restart into an earlier release stopped every node | fixed |
+| [a-restore-that-was-repeated](a-restore-that-was-repeated.md) | a planned restart repeated `--restored` | fixed |
+| [a-sync-beside-a-retirement](a-sync-beside-a-retirement.md) | a planned retirement refused syncs, and ended streams | fixed |
+| [input-that-the-tools-passed](input-that-the-tools-passed.md) | prefixes with a star, and settings of another node | fixed |
+| [a-group-that-was-founded-late](a-group-that-was-founded-late.md) | a needless loss beside a new region | fixed |
+| [a-scope-in-an-unknown-region](a-scope-in-an-unknown-region.md) | a scope that was called abandoned | fixed |
+| [restores-that-stay-open](restores-that-stay-open.md) | two cases of undeclared restores | open |
+| [seeds-after-decisions](seeds-after-decisions.md) | seven failing schedules, traced | open: one needless refusal |
