@@ -29,25 +29,35 @@ Only the first and the last were built. No single order of versions can do it. T
 ## Fix
 
 - **The version** lies 60 s below the time up to which the home has settled every region's writes, unless it read a higher one. That is below every write that can still arrive. It is above every purge line, because a replica purges only up to a time that all had reported at least 250 ms before.
-- **The date** is the version that the call would have had as a set. It is kept in the result's history. A decision that changes nothing inherits the date that it read, and one that changes only the TTL has a second date, as an ordinary value has.
+- **The date** is the version that the call would have had as a set. It is kept in the result's history. A decision that changes nothing, and is no delete, inherits the date that it read, and one that changes only the TTL has a second date, as an ordinary value has.
 - Every guard, and the hiding after a loss, goes by the date.
 - A replica refuses a message's write, or any write whose version is over 100 ms old, if it would replace a result of a later date. It first gets a fresh report from a peer, unless its shard has never decided anything and it is up to date.
 
-A younger write is taken, and counts as made when it is logged. Otherwise a counter that changes every millisecond could never be deleted.
+A younger write is taken, and counts as made when it is logged. So is an old one that is no message's, if the later decisions have only amended a value that stays, or counted. No node can tell a retry from a copy that the network has delayed, and a busy key would refuse every retry. A node that has just been paused knows better, and its writes are refused for those too.
 
-A late decision that only adds, such as `INCR` or `RPUSH`, or that cannot change what it finds, such as `SET NX` of a held key, undoes no other decision. It is not refused, since busy machines stall often.
+A late decision that only adds to a value that is there, such as `INCR` or `RPUSH`, or a `SET NX` of a held key, undoes no other decision. It is not refused, since busy machines stall often.
 
 A first version let a replica skip the report if it was under 100 ms behind. A node that resumed and read half its backlog then took an old write.
 
+An independent model then tested the fix on real processes, and found these. Each is fixed, and has a story.
+
+- Additions to a counter refused old IDs too. So a client that retried a delete, or was 140 ms from its servers, could never delete a busy counter. Such changes now have a date of their own.
+- `DELIFEQ`, and an `INCR` of a key that had been deleted, passed for commands that undo nothing.
+- A delete of an absent key got no date.
+- A message's delete lost, by a hash, to the decision of its own step. A decision now comes first in its step.
+- A result's tombstone that had moved to disk was not found, since the disk is searched by version.
+
 ## Cost
 
-- 18 to 50 bytes for each decided key. Results of earlier releases have no date, and count as made at their version.
-- On a key that decisions keep changing, a `WP.SET` or `WP.DEL` that takes over 100 ms to arrive gets `BADID`, as does one from a clock that slow. A client whose earlier copy may have landed cannot take a new ID, and fails.
+- 18 to 66 bytes for each decided key. Results of earlier releases have no date, and count as made at their version.
+- On a key that decisions keep creating and ending, such as a busy lock, a `WP.SET` or `WP.DEL` that takes over 100 ms to arrive gets `BADID`, as does one from a clock that slow. A client whose earlier copy may have landed cannot take a new ID, and fails.
 - Such an old write waits one local round trip.
 
 ## What is left
 
 - A write that a replica has logged in time, but that commits late since that replica was cut off, still replaces the decisions that missed it. Its client was given no answer.
+- A write with an old ID that the network has delayed replaces later amendments.
+- A decision that finds its key as it wants it, such as `SADD` of a member, has no date. An earlier message replaces it.
 - A write that reaches its replica in the last few milliseconds of its ID's life may lose to a result that missed it.
 - An ordinary write in another region still replaces the decisions that missed it. While both sides of a cut serve, one acknowledged call must give way: the home cannot tell that history from one without the write. Only this order loses no write.
 

@@ -44,3 +44,14 @@ The argument was checked again, by a model, against the thought that a miss is a
 **Let the miss be a delete.** A read that finds an expired value would first commit a tombstone just above that version, and take it into its token. This does work, so "no reply is right" above claims too much: the merged session then has a delete in its past, and a miss is right. But it is the third answer, at its full price. An `EXPIRE` that was acknowledged in time, on a node that does not evict, is undone by a read in another region, even by a user that may not write. A cut would log out every user whose session was looked at on its far side. That breaks the first promise to mend something which breaks none of the four. Each first read of an expired key would be a write too, and a rival to other regions' fills of that key.
 
 So a fix exists only in exchange for lost writes, and we keep the writes.
+
+## Within one region
+
+An independent model, checking a record of clients, showed the same in one region with no fault. An ID may lead the clock by 250 ms. It raises the time of every token that meets its write, and reads judge expiry by that time. Such a session found a key expired 150 ms early, a plain `PEXPIRE` then extended it, and the session read it again, 10 of 10 times. It is not fixed, and `TestAKeyThatALeadingTokenSawExpireStaysGone` is an expected failure.
+
+| option | result |
+| --- | --- |
+| Hold a write until the clock has reached its ID | Built. The script passed, and so did the simulator's tests, but for three stories that need a leading write to be answered at once. It was left out. A client whose clock is 200 ms fast would wait that long for every write, and fail all of them with a timeout of 100 ms. And it only narrows the case: a token can still lead, and an extension can still commit just after the deadline. |
+| Judge expiry by the replica's clock alone | A session that saw a key expire could read it on a slower node. Not built. |
+| Have such a read wait for the deadline | That can pass a read's 100 ms with no fault. Not built. |
+| Give the token a second time, for the expiries that it has seen | This removes the lead's part at no cost in waiting. It changes the token, the read rule and all three clients. Not built. |

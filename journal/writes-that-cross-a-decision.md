@@ -26,7 +26,9 @@ The first three were weighed on paper.
 
 A message's write has a mark in its history. A result names the ordinary value whose deadline it still has. Each of the home's replicas notes a crossing as the second of the two records arrives. From then on decisions read the result, with the missed deadline if there is one, and the next batch writes it. That happens within a heartbeat, or after 50 ms if no replica leads.
 
-A result is not brought back if an ordinary write lies between it and the message. That write was right to replace it. A deadline is not applied once a decision has set its own.
+A result is not brought back if an ordinary write lies between it and the message. That write was right to replace it. A deadline is not applied once a decision has set or cleared its own.
+
+An independent model found three flaws in the first version, on real processes. It compared deadlines, so after `GETSET` none passed for the same as none, and the new value got the old one's TTL. A fill that followed the message's delete hid the crossing. And a deadline from behind a cut ended increments that were made after it. Such a deadline is now dropped, since in time it would have left a new counter with no TTL.
 
 ## Cost
 
@@ -35,7 +37,7 @@ Three bytes in a message's write, which also takes the slower way through the me
 ## What is left
 
 - Until the new result arrives, ordinary reads show the message's write: for a few milliseconds in the home, and for a round trip or the rest of a cut elsewhere.
-- The note is only in memory, and only at the home. It is missed if the deciding replica was starting as the write arrived, if the home moves just then, or if a fill has already followed the message's delete. The message then wins, as before.
+- The note is only in memory, and only at the home. It is missed if the deciding replica was starting as the write arrived, or if the home moves just then. The message then wins, as before.
 - After a long cut, the backlog may leave out a change of TTL that the result has already replaced in its own region.
 - An ordinary write from before the message's stamp that reaches the home after the mending loses, as it does to the message.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -295,13 +296,99 @@ func TestDecisionsTakeOnAChangeOfTTLThatTheyMissed(t *testing.T) {
 }
 
 func TestDecisionsKeepADeadlineOfTheirOwn(t *testing.T) {
+	for name, words := range map[string][]string{"another": {"SET", "held", "XX", "EX", "100"}, "none": {"SET", "held", "XX"}} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("free")))
+				w.across(func(home, far *machine) {
+					w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 500 * ms})
+					w.expectReply(home, w.seatDecision(words...), "OK")
+				})
+				w.expectSeat("held")
+			})
+		})
+	}
+}
+
+func TestDecisionsOutlastAMessageAndTheFillThatFollowsIt(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
-		w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("free")))
 		w.across(func(home, far *machine) {
-			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 500 * ms})
-			w.expectReply(home, w.seatDecision("SET", "held", "XX", "EX", "100"), "OK")
+			message := w.stampAt(home)
+			w.expectReply(home, sentAfter(w.seatDecision("SET", "held", "NX"), message), "OK")
+			deleted := w.insist(far, asStep(blindWrites["a delete"], message, 0))
+			miss := w.insist(far, sentAfter(gateway.Op{Keys: [][]byte{seat}, Load: new(wire.LoadOptions)}, deleted))
+			w.insist(far, sentAfter(gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("row"), Ticket: miss.Results[0].Ticket}, miss))
 		})
 		w.expectSeat("held")
+	})
+}
+
+func TestDecisionsThatDeleteOutlastAMessage(t *testing.T) {
+	for name, adjust := range map[string]func(*plan){"in memory": asItIs, "on disk": func(p *plan) { p.tuning.TombstoneBytes = 0 }} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, adjust, func(w *world) {
+				m := w.machines[0]
+				message := w.stampAt(m)
+				w.expectReply(m, sentAfter(w.seatDecision("GETDEL"), message), "")
+				w.runFor(3 * second)
+				w.expectError(w.attempt(m, asStep(blindWrites["a set"], message, 0)), gateway.ErrStale)
+			})
+		})
+	}
+}
+
+func TestDecisionsThatAmendAValueRefuseNoRetry(t *testing.T) {
+	for name, calls := range map[string][2][]string{"a counter": {{"GET"}, {"INCR"}}, "a hash": {{"HSET", "a", "1"}, {"HSET", "b", "1"}}} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				m := w.machines[0]
+				w.insist(m, w.seatDecision(calls[0]...))
+				w.runFor(10 * ms)
+				retry := w.seatOp(gateway.Del, nil)
+				w.runFor(300 * ms)
+				w.expectReply(m, w.seatDecision(calls[1]...), "1")
+				w.insist(m, retry)
+				w.expectReply(m, w.seatDecision("EXISTS"), "0")
+			})
+		})
+	}
+}
+
+func TestDecisionsThatAmendAValueOutlastAWriteFromAPause(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		m := w.deciders()[0]
+		w.expectReply(m, w.seatDecision("INCR"), "1")
+		w.runFor(10 * ms)
+		paused := w.outsider()
+		w.pauseFor(paused, 200*ms)
+		await := w.begin(paused, w.seatOp(gateway.Del, nil))
+		w.runFor(120 * ms)
+		w.expectReply(m, w.seatDecision("INCR"), "2")
+		w.expectError(await(), gateway.ErrBadID)
+		w.expectSeat("2")
+	})
+}
+
+func TestDecisionsAfterADeadlineThatTheyMissedStay(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("5")))
+		w.across(func(home, far *machine) {
+			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 100 * ms})
+			w.runFor(200 * ms)
+			w.expectReply(home, w.seatDecision("INCR"), "6")
+		})
+		w.expectSeat("6")
+	})
+}
+
+func TestDecisionsGiveWayToADeleteOfTheirOwnStep(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		for i := range 10 {
+			message := w.stampAt(m)
+			w.expectReply(m, asStep(w.seatDecision("SET", fmt.Sprint(i), "NX"), message, 0), "OK")
+			w.insist(m, asStep(blindWrites["a delete"], message, 0))
+		}
 	})
 }
 

@@ -35,17 +35,18 @@ type retiming struct {
 }
 
 // missedBy reports whether a record is a result that still has the deadline from before the change.
+// One that was decided after the new deadline must not end by it.
 func (t *retiming) missedBy(r *mvcc.Record) bool {
 	if t.source.Time == 0 || !mvcc.Decided(r) {
 		return false
 	}
 	dates := mvcc.DatesOf(r)
-	return dates.Source == t.source && dates.Retimed.Less(t.id)
+	return dates.Source == t.source && dates.Retimed.Less(t.id) && (t.expires == 0 || mvcc.DateOf(r).Time < t.expires)
 }
 
-// undoes reports whether a record is a message's write, and has replaced a later result.
+// undoes reports whether a record is a message's write, or a fill that may follow one, and has replaced a later result.
 func undoes(r, result *mvcc.Record) bool {
-	return result != nil && mvcc.OfMessage(r) && mvcc.Outdates(result, r.Version)
+	return result != nil && (r.Flags&mvcc.Filled != 0 || mvcc.OfMessage(r)) && mvcc.Outdates(result, r.Version)
 }
 
 // HasCrossings reports whether any are noted.

@@ -39,16 +39,19 @@ func (c *call) date(b *batch) stamp.Version {
 	return stamp.Version{Time: max(b.Time, c.now+aboveToken), Rand: c.name.Rand}
 }
 
-// redate notes when the cell changes to a state. A change of only the TTL hands back the very same value.
-func (c *cell) redate(next *keycmd.State, date stamp.Version) {
-	old, last := c.state.Value, &c.dates.Made
-	if c.state.Found && next.Found && len(next.Value) == len(old) && (len(old) == 0 || &next.Value[0] == &old[0]) {
-		last = &c.dates.Retimed
+// redate notes that a call has written a cell, and left it in a state. A delete counts even if it found nothing.
+func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
+	last := &cell.dates.Made
+	switch {
+	case cell.state.Found && next.Found && !next.Replaced:
+		last = &cell.dates.Retimed
+	case cell.state.Found && next.Found, keycmd.OnlyCounts(c.command()):
+		last = &cell.dates.Amended
 	}
-	if !next.Found || next.Deadline != c.state.Deadline {
-		c.dates.Source = stamp.Version{}
+	if !d.Commands.KeptTTL() || next.Deadline != cell.state.Deadline {
+		cell.dates.Source = stamp.Version{}
 	}
-	if last.Less(date) {
+	if date := c.date(b); last.Less(date) {
 		*last = date
 	}
 }

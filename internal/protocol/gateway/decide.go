@@ -161,7 +161,7 @@ func (c *decide) send(g *Gateway) {
 // date returns when the decision counts as made, or zero to leave that to its home. A client's ID may be of any age.
 func (c *decide) date() stamp.Version {
 	if c.FixedVersion {
-		return c.messageVersion()
+		return stamp.Version{Time: c.ID.Time, Rand: c.ID.Rand &^ mvcc.ContentMask} // below every set of its step
 	}
 	if c.lacksID() {
 		return c.version

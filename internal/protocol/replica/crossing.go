@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -14,16 +15,21 @@ func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
 	if len(r.History) == 0 && !d.HasCrossings() || s.phase != wire.Active {
 		return
 	}
-	if !mvcc.Decided(r) && mvcc.KindOf(r) != mvcc.TTLChange && !mvcc.OfMessage(r) {
-		if r.Flags&mvcc.Filled == 0 {
-			d.Replaced(key, r.Version)
-		}
+	switch filled := r.Flags&mvcc.Filled != 0; {
+	case mvcc.Decided(r), mvcc.KindOf(r) == mvcc.TTLChange, mvcc.OfMessage(r), filled && d.InUse():
+	case filled:
+		return
+	default:
+		d.Replaced(key, r.Version)
 		return
 	}
 	if keyspace.Reserved(key) || s.env.Scopes.HomeOf(key, s.env.Map).Region != s.home {
 		return
 	}
 	hash := keyspace.Hash(key)
+	if mvcc.OfMessage(r) {
+		s.recallResult(hash, key)
+	}
 	top, topEntry := s.store.Find(hash, key, &mvcc.Everything)
 	result, write := top, *r
 	if mvcc.Decided(r) {
@@ -31,7 +37,7 @@ func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
 	}
 	switch {
 	case !mvcc.Decided(&result), mvcc.Decided(&write):
-	case mvcc.OfMessage(&write) && mvcc.Outdates(&result, write.Version):
+	case (write.Flags&mvcc.Filled != 0 || mvcc.OfMessage(&write)) && mvcc.Outdates(&result, write.Version):
 		if !s.store.WrittenBetween(hash, key, result.Version, &write) {
 			result.Value, result.Packed = s.env.Expanded(result), false
 			d.CrossedByMessage(key, &result)
@@ -43,5 +49,12 @@ func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
 			past.Raise(e.Origin, e.Safe)
 		}
 		d.CrossedByRetiming(key, &result, &write, past)
+	}
+}
+
+// recallResult brings back the tombstone of a key, if that may be a result. The disk is searched by version, which does not tell.
+func (s *decisions) recallResult(hash uint64, key []byte) {
+	if s.Highest(decider.ProposalKeys[s.env.Scopes.HomeOf(key, s.env.Map).Region]).Version.Time != 0 {
+		s.store.RecallAbsent(hash, key)
 	}
 }

@@ -17,7 +17,7 @@ import (
 // that counts as made earlier, being a message's or having an old ID, is refused if it would erase a later result.
 
 // givenUpAfter is the least time after which a write's client may have given up, and gone on to a decision.
-// A younger write counts as made when it is logged, or no busy counter could be deleted.
+// A younger write counts as made when it is logged.
 const givenUpAfter = nodeview.ReadWait
 
 // writeInOrder lets a write go on, once the replica knows what must come before it.
@@ -64,8 +64,11 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 	if backdated && s.current {
 		version, _ := s.backdated(from, req)
 		key, hash := req.Keys[0], keyspace.Hash(req.Keys[0])
+		s.decisions.recallResult(hash, key)
 		top, _ := s.store.Find(hash, key, &mvcc.Everything)
-		if mvcc.Outdates(&top, version) && !s.store.Awaits(hash, key, version) { // another copy of a mark may have come in time
+		// The client of an old ID may still be waiting, and a key that is in use would refuse each of its retries.
+		outdated := mvcc.OutdatesByMoreThanAmending(&top, version) || (req.Write.OfMessage || req.Write.AfterPause) && mvcc.Outdates(&top, version)
+		if outdated && !s.store.Awaits(hash, key, version) { // another copy of a mark may have come in time
 			s.refuse(from, req.ID, wire.Outdated)
 			return
 		}

@@ -115,6 +115,7 @@ type Runner struct {
 	state   State
 	changed bool
 	deleted bool
+	retimed bool
 	out     Reply
 	work    int
 	// broken is the limit that the call has passed, which undoes all of it.
@@ -133,7 +134,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	}
 	s.Replaced = false
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
-	r.preparing = 0
+	r.preparing, r.retimed = 0, false
 	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
 		r.transaction(call.Command[1:])
 	} else {
@@ -159,6 +160,9 @@ func (r *Runner) Preparing() int { return r.preparing }
 
 // Deleted reports whether the last Run deleted its key, even one that had no value and so did not change.
 func (r *Runner) Deleted() bool { return r.deleted && r.broken == nil }
+
+// KeptTTL reports whether the last Run left its key's TTL alone. One that replaces no TTL by none has not.
+func (r *Runner) KeptTTL() bool { return !r.deleted && !r.retimed || r.broken != nil }
 
 // runOne runs a script, or a command of the table.
 func (r *Runner) runOne(command []byte) {

@@ -127,7 +127,7 @@ func (r *Runner) retime(l Lifetime) {
 		r.remove()
 		return
 	}
-	r.state.Deadline = r.deadlineOf(l)
+	r.state.Deadline, r.retimed = r.deadlineOf(l), true
 	replaced := r.state.Replaced
 	r.store(r.state.Type, r.state.Value)
 	r.state.Replaced = replaced

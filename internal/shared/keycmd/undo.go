@@ -1,28 +1,41 @@
 package keycmd
 
+import "slices"
+
 // UndoesNothing reports whether an encoded command keeps what the commands before it have made of a
-// key, which has a value or not. It then only reads, adds, or changes nothing but a value that it names.
+// key, which has a value or not. It then only reads, adds to that value, or fails because of it.
 func UndoesNothing(command []byte, found bool) bool {
-	if len(command) > 0 && command[0] == codeTransaction {
-		commands, ok := splitItems(nil, command[1:])
-		for _, each := range commands {
-			ok = ok && UndoesNothing(each, found)
+	return !Writes(command) || each(command, func(spec *Spec, args [][]byte) bool {
+		switch spec.Name {
+		case "append", "lpush", "rpush", "lpushx", "rpushx", "setnx", "msetnx":
+			return found
+		case "set":
+			o, _ := ParseSetOptions(args[1:])
+			return o.nx && found
 		}
-		return ok
-	}
-	spec, args := decode(command, nil)
-	if spec == nil || !spec.Writes {
-		return !Writes(command)
-	}
-	switch spec.Name {
-	case "incr", "incrby", "decr", "decrby", "incrbyfloat", "hincrby", "hincrbyfloat", "zincrby",
-		"append", "lpush", "rpush", "lpushx", "rpushx", "delifeq":
+		return !spec.Writes || spec.counts() && found
+	})
+}
+
+// OnlyCounts reports whether an encoded command writes nothing but additions to counters.
+func OnlyCounts(command []byte) bool {
+	return each(command, func(spec *Spec, _ [][]byte) bool { return !spec.Writes || spec.counts() })
+}
+
+func (s *Spec) counts() bool {
+	switch s.Name {
+	case "incr", "incrby", "decr", "decrby", "incrbyfloat", "hincrby", "hincrbyfloat", "zincrby":
 		return true
-	case "setnx", "msetnx":
-		return found
-	case "set":
-		o, _ := ParseSetOptions(args[1:])
-		return o.nx && found || o.ifEqual
 	}
 	return false
+}
+
+// each reports whether a command, or every one of a transaction, passes a test. No script does.
+func each(command []byte, passes func(*Spec, [][]byte) bool) bool {
+	if len(command) > 0 && command[0] == codeTransaction {
+		commands, ok := splitItems(nil, command[1:])
+		return ok && !slices.ContainsFunc(commands, func(one []byte) bool { return !each(one, passes) })
+	}
+	spec, args := decode(command, nil)
+	return spec != nil && passes(spec, args)
 }

@@ -7,9 +7,9 @@ import (
 
 func TestWhichCommandsUndoNothing(t *testing.T) {
 	for text, want := range map[string][2]bool{ // of a key with no value, and of one with a value
-		"GET": {true, true}, "INCR": {true, true}, "RPUSH a": {true, true}, "SET new IFEQ old": {true, true},
+		"GET": {true, true}, "INCR": {false, true}, "RPUSH a": {false, true}, "SET new IFEQ old": {}, "DELIFEQ v": {},
 		"SET v NX": {false, true}, "SET v XX": {}, "HSET f v": {}, "GETDEL": {}, "LPOP": {}, "EXPIRE 1": {},
-		"INCR;GET": {true, true}, "INCR;GETSET 0": {},
+		"INCR;GET": {false, true}, "INCR;GETSET 0": {},
 	} {
 		var commands [][]byte
 		for each := range strings.SplitSeq(text, ";") {

@@ -110,7 +110,7 @@ func (h *KeyHistory) Linearize() error {
 					if o.left.found != o.found.found || o.left.value != o.found.value {
 						next.outdated |= c.Outdates &^ next.taken
 					}
-					if o.changed || c.Way == Blind {
+					if o.wrote || c.Way == Blind {
 						next.excused |= (c.Outdates | c.MayOutdate) &^ next.taken
 					}
 					if search(next) {
@@ -133,7 +133,7 @@ func (h *KeyHistory) Linearize() error {
 // outcome is one way in which a call can have gone.
 type outcome struct {
 	found, left content
-	changed     bool
+	wrote       bool
 }
 
 // outcomes returns those that fit what a call was told.
@@ -152,13 +152,13 @@ func (h *KeyHistory) outcomes(c *Call, old content) (all []outcome) {
 			next.mayVanish = s.Found && (c.Way == Filled || c.Way == Blind && h.Evicting || c.Way == Retimed && found.mayVanish)
 			if c.Way == Blind || c.Way == Filled {
 				next.source = next.value
-			} else if c.Way == Retimed || next.found && next.deadline == found.deadline {
+			} else if c.Way == Retimed || runner.KeptTTL() {
 				next.source = found.source
 			}
 		}
 		watched := c.Watched == nil || found.is(c.Watched) || c.Way == Retimed && c.Watched.Found && found.source == string(c.Watched.Value)
-		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate != 0 && c.Way == Blind)) {
-			all = append(all, outcome{found, next, changed})
+		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate|c.Outdates != 0 && runner.Deleted())) {
+			all = append(all, outcome{found, next, changed || runner.Deleted()})
 		}
 	}
 	if old.deadline == 0 || old.deadline > c.Since || c.Way == Retimed {

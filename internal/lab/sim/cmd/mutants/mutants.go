@@ -49,7 +49,7 @@ var mutants = []mutant{
 	{"noCrossings", "protocol/replica/crossing.go", "s.phase != wire.Active {", "s.phase == wire.Active {"},
 	{"reviveOverWrite", "protocol/replica/crossing.go", "!s.store.WrittenBetween(hash, key, result.Version, &write)", "true"},
 	{"readUnconfirmed", "protocol/replica/commit.go", "if decider.IsReceipts(e.Key) {", "if false && decider.IsReceipts(e.Key) {"},
-	{"noDates", place, "if last.Less(date) {", "if false {"},
+	{"noDates", place, "; last.Less(date) {", "; false {"},
 	{"noReport", inOrder, "case !unsure || !s.current:", "case true || unsure:"},
 	{"takeOutdated", inOrder, "if backdated && s.current {", "if false {"},
 	{"noJump", decided, "v := base.Version.Plus(firstDecidedStep)", "v := base.Version.Plus(1)"},
@@ -60,7 +60,7 @@ var mutants = []mutant{
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
 	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
 	{"noTombstone", batch, "(changed || cell.unsure)", "changed"},
-	{"deleteNothing", batch, "!changed && d.Commands.Deleted()", "false"},
+	{"deleteNothing", batch, "!changed && deleted", "false"},
 	{"noPurgeHold", replica, "stable = min(stable, last.Since)", ""},
 
 	{"ignoreMarks", batch, "cell.marked && !c.MarksResolved", "false"},
