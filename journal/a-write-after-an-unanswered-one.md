@@ -8,9 +8,11 @@
 
 **Fix.** When a write fails without a sure refusal, the client works out its version's time, and joins a token with that time and no past to the session. Servers need no change, and the token carries the order to other services. Node.js cannot cancel a call, so it also does this for a write that is still under way, when the session writes the same key or is exported.
 
+An independent model then found two flaws in that fix. Each write added a token of its own, so a thousand in parallel made a header of 27 KB; now each takes the last one's place. And Node.js compared every key with those of every write under way, which stalled the process; it now looks them up.
+
 **Options not taken.** To break ties by the ID's time in the server helps only within one client. A mark would cost a trip to the region, and end the session's fallbacks. A new kind of part in the token would be refused by services with an earlier client.
 
-**Cost.** None for a write that is answered, but for an entry in a set in Node.js. The Node.js and Python clients now know where a token has its time and its era.
+**Cost.** None for a write that is answered, but for an entry for each key in Node.js. The Node.js and Python clients now know where a token has its time and its era.
 
 **What is left.** A session whose first call to a cluster is the unanswered write has no token to move. The client cannot make one, since a wrong era would bring a needless `LOST`. That write's version is its ID, so a later write by the same client wins, and one by another client wins unless its clock is behind by more than the time between them.
 

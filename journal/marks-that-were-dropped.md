@@ -14,6 +14,8 @@
 | A stream went on after its sender's second fallback for a key. | `WP.PIN` compared the keys of two bypasses, and not their times. | It compares both. A header may have a bypass with no time yet, so each client also counts its own fallbacks. |
 | Go's `Warm` replaced a group's rows with rows that no read accepts. | It read the generation by a call that can fall back, and so got one that was never stored. | It reads and starts the generation without a fallback, as the other clients do. |
 
+An independent model found that the first of these fixes broke WebSockets through a Node.js proxy with no client. The proxy relays its callee's header, and took that for another service's mark, which it could not pin. A relayed mark now counts as coming from the peer that named it.
+
 **Cost.** A request that copies `waypoint-token` without `waypoint-sender`, or in a fork, makes its callee ask every region. A stream now ends at any fallback after its header, as the manual says.
 
 **What is left.** If a stream's header has a bypass with no time, and a callee of its sender falls back for the same key, neither check sees it.

@@ -15,7 +15,6 @@ import type { Argument } from "./server.js";
 import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
-import { passWrite } from "./unanswered.js";
 import { type Warmed, Warmer, type WarmLoader, type WarmOptions } from "./warm.js";
 import { checkChanges, checkCommand, checkedTtl, checkKey, checkKeys, checkValue, expiry, withId } from "./words.js";
 
@@ -316,7 +315,7 @@ export class Client extends Decisions {
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
     this.#noteUse(session);
     const written = write && (keys ?? before.slice(0, 1));
-    if (written) session.passWrites(written);
+    if (written) session.unanswered.passThoseOf(written);
     const patience = this.#merger.patience(quick);
     const sent = await this.#merger.beforeCall(session, patience);
     const asSent = this.#merger.join(sent);
@@ -325,7 +324,7 @@ export class Client extends Decisions {
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
     const own: Write | undefined = write && !write.id ? { ...write, lapsed } : undefined;
-    const ended = own && this.#follow(session, own, written!, sent);
+    const ended = own && session.unanswered.add(written!, { write: own, sent, mark: this.#shared.severalClusters ? (this.region.mark ?? "") : undefined });
     let reply: unknown;
     try {
       reply = await this.#run(name, write?.id ? withId(name, args, write.id.text) : args, patience, own);
@@ -338,20 +337,6 @@ export class Client extends Decisions {
     ended?.(false);
     await this.#merger.afterCall(session, patience);
     return values;
-  }
-
-  /** Lists a write among those that its session has under way, until the call that this returns. */
-  #follow(session: Session, write: Write, keys: readonly Argument[], sent: readonly string[]): (mayLand: boolean) => void {
-    let passed: number | undefined;
-    const pass = () => {
-      if (write.idMicros !== passed) passWrite(session, sent, (passed = write.idMicros!), this.#shared.severalClusters ? (this.region.mark ?? "") : undefined);
-    };
-    const entry = { keys, pass };
-    session.writing.add(entry);
-    return (mayLand) => {
-      session.writing.delete(entry);
-      if (mayLand) pass();
-    };
   }
 
   async #run(command: string, args: Argument[], { deadline, quick }: Patience, write?: Write): Promise<unknown> {

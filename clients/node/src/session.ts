@@ -1,9 +1,9 @@
 import { WaypointError } from "./errors.js";
 import type { Field } from "./fields.js";
 import type { Home } from "./outlet.js";
-import type { Argument } from "./resp.js";
 import { currentSession, runIn } from "./scope.js";
 import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR } from "./token.js";
+import { Unanswered } from "./unanswered.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
 export const HEADER = "waypoint-token";
@@ -33,6 +33,8 @@ export class Session {
   /** The marks that are yet to be resolved, each with the number of its last arrival from each peer, and from elsewhere. */
   readonly #marks = new Map<string, Map<object | undefined, number>>();
   #arrivals = 0;
+  /** The peer whose header last had each mark. */
+  #namers: Map<string, object> | undefined;
   #streams: { marks: string[]; isOpen: () => boolean; peer?: object }[] = [];
   /** How many marks for every cluster have arrived. What a sync leaves of one is no new arrival. @internal */
   marksForAll = 0;
@@ -44,8 +46,8 @@ export class Session {
   broken = false;
   /** Whether a browser is to keep its tokens, each of which then takes a cookie. @internal */
   inCookies = false;
-  /** Its writes that await an answer. A caller may have stopped waiting for any, and `pass` puts later writes after it. @internal */
-  readonly writing = new Set<{ keys: readonly Argument[]; pass(): void }>();
+  /** @internal */
+  readonly unanswered = new Unanswered(this);
 
   /** Continues the task that exported the token. A missing token is an error, never a new session. */
   static import(token: string | null | undefined): Session {
@@ -70,19 +72,14 @@ export class Session {
 
   /** The token, as URL-safe text with no time limit. */
   export(): string {
-    this.passWrites();
+    this.unanswered.passAll();
     return joined(this.tokens(), this.marks().keys());
   }
 
   /** The token for a response. @internal */
   exportToCaller(marks: Iterable<string> = this.marks().keys()): string {
-    this.passWrites();
+    this.unanswered.passAll();
     return joined(this.tokens(), marks) + (this.broken ? `.${BROKEN}` : "");
-  }
-
-  /** Moves the session's time past the writes under way: all of them, or those of these keys. @internal */
-  passWrites(keys?: readonly Argument[]): void {
-    for (const write of this.writing) if (!keys || keys.some((key) => write.keys.includes(key))) write.pass();
   }
 
   /** An independent copy. */
@@ -92,6 +89,10 @@ export class Session {
 
   /** Adds the causal past of a token. Only its characters are checked here; a server checks the rest. */
   merge(token: string | null | undefined): this {
+    return this.#merge(token);
+  }
+
+  #merge(token: string | null | undefined, peers?: ReadonlyMap<string, object>): this {
     if (token == null) throw new WaypointError("NOTOKEN", `the ${HEADER} header is missing`);
     const parts = token.split(SEPARATOR);
     if (!parts.every((part) => /^[\w-]+$/.test(part))) {
@@ -99,7 +100,7 @@ export class Session {
     }
     if (hasTooManyMarks(parts)) throw new WaypointError("BADTOKEN", `the token has over ${MAX_MARKS} marks`);
     for (const part of parts) {
-      if (isMark(part)) this.#arrive(part);
+      if (isMark(part)) this.#arrive(part, peers?.get(part));
       else if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
     }
     this.broken ||= parts.includes(BROKEN);
@@ -113,11 +114,12 @@ export class Session {
 
   /**
    * `merge` for where nobody could catch an error. A damaged token is kept as one that servers refuse,
-   * so that the session's next call fails instead of missing writes. @internal
+   * so that the session's next call fails instead of missing writes. A proxy relays its callee's own header, so a
+   * mark that a peer has named counts as that one's. @internal
    */
   relay(token: string): void {
     try {
-      this.merge(token);
+      this.#merge(token, this.#namers);
     } catch {
       this.#tokens.add(DAMAGED);
     }
@@ -142,6 +144,7 @@ export class Session {
   follow(header: string, isOpen: () => boolean, peer?: object): void {
     const marks = header.endsWith(COPY_MARK) ? [EVERYWHERE] : header.split(SEPARATOR).filter(isRegionMark);
     if (marks.length > 0) this.#streams.push({ marks, isOpen, peer });
+    if (peer) for (const mark of marks.filter(isRegionMark)) (this.#namers ??= new Map()).set(mark, peer);
   }
 
   /** Each with the number of its last arrival, leaving out those from one peer. @internal */

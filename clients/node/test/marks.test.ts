@@ -121,3 +121,11 @@ test("with several clusters, a stream outlasts a mark for every region", { todo:
   session.merge("open");
   await outlet.cover();
 });
+
+test("a proxy pins nothing for its callee when it relays that one's header", () => {
+  const [session, header] = [new Session(), `new.${FAR_MARK}`];
+  const outlet = new Outlet(session);
+  session.follow(header, () => true, outlet);
+  session.relay(header);
+  assert.equal(outlet.cover(), undefined);
+});

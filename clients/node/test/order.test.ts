@@ -23,3 +23,14 @@ test("a write beats one that its caller has stopped waiting for", async (t) => {
     assert.equal(String(await client.using(cache.session.merge(next.session.export())).get("order")), "acknowledged");
   }
 });
+
+test("the writes under way add one token in all", async (t) => {
+  const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const cache = client.using(new Session());
+  await cache.set("under way", "before");
+  const writes = Array.from({ length: 20 }, (_, i) => cache.set(`under way ${i}`, "v"));
+  for (let turn = 0; turn < 100; turn++) await null;
+  assert.equal(cache.session.export().split(".").length, 2);
+  await Promise.all(writes);
+});

@@ -4,7 +4,7 @@ from contextlib import suppress
 import pytest
 from conftest import Cluster
 
-from waypoint import AsyncClient
+from waypoint import AsyncClient, Session
 from waypoint._clock import Clock
 
 
@@ -24,3 +24,17 @@ def test_write_beats_the_one_that_was_cancelled(cluster: Cluster, monkeypatch: p
     keys, now = [f"cancelled {i}" for i in range(30)], Clock.now
     monkeypatch.setattr(Clock, "now", lambda clock: now(clock) - 20)
     assert set(asyncio.run(run())) == {b"acknowledged"}
+
+
+def test_cancelled_writes_add_one_token_in_all(cluster: Cluster, session: Session) -> None:
+    async def run() -> None:
+        async with AsyncClient(cluster.addrs, timeout=60) as cache:
+            await cache.set("cancelled", "before")
+            writes = [asyncio.create_task(cache.set(f"cancelled {i}", "given up")) for i in range(20)]
+            await asyncio.sleep(0)  # they leave, and no answer can come
+            for write in writes:
+                write.cancel()
+            await asyncio.wait(writes)
+
+    asyncio.run(run())
+    assert session._count() <= 2

@@ -6,6 +6,7 @@ that time and no past. A session with no token of the cluster has no time to mov
 
 from collections.abc import Sequence
 
+from ._locks import holding
 from ._token import era_of, seal, unseal
 from .session import Session
 
@@ -27,7 +28,16 @@ def pass_write(session: Session, sent: Sequence[str], id_micros: int, own: str |
     now = max(id_micros, *(int.from_bytes(body[_TIME], "little") + _ABOVE_TOKEN for body in parts.values()))
     head, tail = b"\x01" + first[_CLUSTER], era_of(first) + _NO_PAST
     replaced = [part for part, body in parts.items() if body == head + body[_TIME] + tail]
-    session._advance(replaced, seal(head + now.to_bytes(7, "little") + tail))
+
+    def token_at(micros: int) -> str:
+        return seal(head + micros.to_bytes(7, "little") + tail)
+
+    def replace_last() -> None:
+        last = session._passed.get(head + tail, 0)
+        session._advance([*replaced, token_at(last)], token_at(max(now, last)))
+        session._passed[head + tail] = max(now, last)
+
+    holding(session._lock, replace_last)
 
 
 def _readable(part: str) -> bytes | None:
