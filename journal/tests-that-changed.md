@@ -378,7 +378,7 @@ A relay also passes `+WAITED` on with the reply that follows it. It had taken th
 
 | test | what it lets pass |
 | --- | --- |
-| Three scripts of `test/known` | Their verdicts are times, so they run only with `TIMED=1`. The flood's took 21 ms on six cores, where 100 would show its bug. |
+| Three scripts of `test/known` | Their verdicts are times, so they run only with `TIMED=1`. The flood's does not show its bug here: a read took 8 to 21 ms, on one core or six. |
 | The stories of rows | They never run with the default of 300 ms before a fallback, nor with a real map of the region. |
 | The crowds among them | A server whose leases end early, unless it never makes a caller wait. `TestLoadsOnRealServers` still tries again with a new key. |
 | `slowServer`, `syncBeforeARow`, `wantReadsAt`, and the fault tests of short stalls | They still repeat a step until it goes right. |

@@ -7,7 +7,7 @@
 // Scripts run side by side, perhaps on a busy machine. One whose verdict depends on the machine's
 // speed calls wp.timed first, and runs only when asked for:
 //
-//	TIMED=1 taskset -c 0 go test -v ./test/known -run /flood
+//	TIMED=1 go test -v ./test/known -parallel 1
 package known
 
 import (

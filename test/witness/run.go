@@ -106,9 +106,10 @@ func newRun(records []*record, skew micros) (*run, error) {
 	r.events = slices.DeleteFunc(r.events, func(e *event) bool { return e.Kind.shops() })
 	for _, e := range r.shopping {
 		e.visited = map[string]micros{}
-		if len(e.After) > 0 { // a decision or a note may have brought any region into its token
-			for _, n := range r.nodes {
-				e.visited[n.Region] = e.when.From
+		for _, n := range r.nodes {
+			// An earlier decision or note may have brought any region into its token.
+			if len(e.After) > 0 || slices.Contains(e.far, n.Region) {
+				e.visited[n.Region] = e.when.To
 			}
 		}
 	}
