@@ -66,4 +66,16 @@ No value is dropped. The price is that a sound session with a time in that outag
 
 The stories are in `drainedthird_test.go`. Without the rule, the lost session was answered in 15 of 21 timings. With it, in none of 140.
 
-A third node that starts empty under its old name still counts as heard. No node then knows of later writes, which is the [limit of undeclared restores](copied-journals.md#what-stays). The writer's own session was answered in 3 of 3 timings after 50 ms of history, and got `LOST` in 3 of 3 after 1 s. Refusing it would also refuse sound sessions after any reboot that loses one disk.
+## A witness that starts empty
+
+A third node that started empty under its old name still counted as heard. The writer's own session then read the value that it had replaced, in 3 of 3 timings after 50 ms of history. We first left that, since refusing it also refuses sound sessions after a reboot that loses one disk. But a refusal is better than a wrong answer.
+
+The audit forgives the first 0.65 s of an outage if some disk may lack its last moments, and an empty one counted as such. Beside unproved disks it no longer does. The pair notes that from its answer or its first probe, before it can copy anything, and keeps it in memory until the audit ends. The price is `LOST` for a sound session whose time only the lost disk had recorded, after a reboot of all three. No value is dropped.
+
+**Tried first:** counting the empty node as given up, like one that is drained. That also refuses the times at which other groups served. So after a loss of power to a region and one lost disk, sessions whose writes were all safe were refused: 1 of 1,000 random schedules. Without it, another group that kept serving still vouches for a lost time, [as it does beside a running partner](restores-that-stay-open.md).
+
+**Tried next:** forgiving nothing at all. With `sync = "always"`, a write's stamp may be only on the disk that was lost, and other shards then refused its session (`TestAStampThatABlackoutTookIsStillAccepted`). So the start of the outage is still forgiven if a surviving disk has a write without its stamp. Snapshots of busy nodes with that setting have such writes too, and the bug stays for those.
+
+**A wrong guess:** that a probe with no epoch is from an empty node. The audit's own probes have none, so every reboot looked like this.
+
+The stories are in `lostwitness_test.go`.

@@ -32,6 +32,8 @@ type history struct {
 	// stagedUntil covers the stamps that recoverStaged may have given, in this run or
 	// the last. They lead the clock, so the replica waits before readers take them on.
 	stagedUntil stamp.Time
+	// restamped says that it has given one in this run.
+	restamped bool
 }
 
 // noteUptime adds the times that tokens can have got from this replica lately.

@@ -116,6 +116,7 @@ func (s *group) recoverStaged(complete bool) {
 		for _, e := range run.Entries {
 			e.Safe = max(e.From, s.journal.ceiling+1)
 		}
+		s.history.restamped = true
 		s.intake.take(s.home, j, &run)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A group that cannot prove its history waits for its witnesses.
@@ -64,6 +65,30 @@ func (s *audit) awaitedPeers() (nodes []topology.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// noteEmptied takes word that a node has nothing of the shard. Once it has copied that, it
+// would look like one whose disk had lost only its last moments.
+func (s *audit) noteEmptied(node topology.NodeID) {
+	if (node == s.env.Self || slices.Contains(s.awaitedPeers(), node)) && !slices.Contains(s.emptied, node) {
+		s.emptied = append(s.emptied, node)
+	}
+}
+
+// forgivenTimes returns those that the group may have given out, though no disk shows that. Beside
+// unproved disks, an empty one is no reason to forgive any of the outage: it may have witnessed a lost history.
+func (s *audit) forgivenTimes() stamp.Intervals {
+	d := &s.gate.Doubts
+	excused := d.Unproved && slices.Contains(s.emptied, s.env.Self)
+	switch {
+	case d.Copied:
+		return nil
+	case d.Inexact || !s.journal.exact && !excused:
+		return d.Margins
+	case len(s.emptied) > 0 && s.history.restamped: // a session may have the stamp that went with the lost disk
+		return d.Margins
+	}
+	return nil
 }
 
 // alone reports whether the replica is complete, and neither peer has answered lately.
