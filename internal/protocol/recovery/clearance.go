@@ -10,7 +10,7 @@ import (
 // Clearance is a Gate in brief, with no pointers. It passes no read that the Gate would
 // refuse or limit, and passes those of every session that began after the last recovery.
 type Clearance struct {
-	// doubtful says that the Gate has anything on record, and shut that it serves nobody.
+	// doubtful says that the Gate has anything on record, and shut that it must judge every read.
 	doubtful, shut bool
 	// visited has a bit for each retired region whose visitors may be refused.
 	visited uint8
@@ -24,11 +24,12 @@ type Clearance struct {
 
 // Brief sets c to the Gate as it stands.
 func (g *Gate) Brief(c *Clearance) {
-	c.doubtful = g.lossy|g.refusing != 0 || g.Doubts.Impugned
+	shut := g.Doubts.Impugned || g.expectedLoss() != stamp.Never
+	c.doubtful = g.lossy|g.refusing != 0 || shut
 	if !c.doubtful {
 		return
 	}
-	*c = Clearance{doubtful: true, shut: g.Doubts.Impugned, visited: g.refusing & g.view.Retired}
+	*c = Clearance{doubtful: true, shut: shut, visited: g.refusing & g.view.Retired}
 	for r := range topology.RegionsIn(g.lossy) {
 		c.era, c.unlimited[r] = max(c.era, g.latest[r].At), g.latest[r].Recovered+1
 	}

@@ -9,7 +9,7 @@
 // # Where things are
 //
 //	the question            gate; clearance is a summary of it, for readers
-//	writes that were lost   loss, destroyed; lossreport describes them to people
+//	writes that were lost   loss, unheardloss, destroyed; lossreport describes them to people
 //	times that may be lost  doubts (this group's), dependents, refusals (every region's)
 //	the node's record       ledger, uptime, restarts, oldrestarts, proposals
 //	asking every node       rollcall

@@ -28,6 +28,8 @@ type Gate struct {
 	Doubts Doubts
 	// Audited is for wire.Answer.Audited. It is true of the peers too, so it outlasts a purge.
 	Audited stamp.Time
+	// Bar is the replica's. A group of another region asks for one just before it records a loss that hides values.
+	Bar stamp.Time
 	// Unsaved says that the replica's wire.History has changed since it was last journalled.
 	Unsaved bool
 }
@@ -62,7 +64,7 @@ func (g *Gate) Check(req *wire.Request) Verdict {
 	switch {
 	case g.lost(req):
 		return Lost
-	case g.doubted(req):
+	case g.doubted(req), g.readsBeforeLoss(req):
 		return Elsewhere
 	}
 	return Serve

@@ -21,7 +21,7 @@ func (s *acks) raiseBar(t stamp.Time) {
 	if t <= s.bar {
 		return
 	}
-	s.bar, s.gate.Unsaved = t, true
+	s.bar, s.gate.Bar, s.gate.Unsaved = t, t, true
 	s.writers = slices.DeleteFunc(s.writers, func(w writer) bool {
 		barred := mvcc.Predates(&s.own().after(w.seq - 1)[0].Record, t)
 		if barred {
