@@ -11,10 +11,10 @@
 | A browser that came back by a bank's POST missed its WebSocket's writes. | Chromium sends no `Sec-Fetch-Site` with a handshake, so the cookie was only `Lax`. | A handshake with `Origin` gets both kinds of cookie. |
 | A browser missed its WebSocket's writes behind a `ReverseProxy` with no `Transport`. | The cookies were made at `Hijack`, before the proxy had copied the backend's header. | A header that is written by hand is held until it is whole, and each token in it gets cookies. |
 | A copy of a handler's headers was sent on, or extracted, in another session. | Go and Node.js cut the copy's mark off in any session. | The copy's `waypoint-sender` names its session, and only that one cuts the mark off. |
-| A stream went on after its sender's second fallback for a key. | `WP.PIN` compared the keys of two bypasses, and not their times. | It compares both. A header may have a bypass with no time yet, so each client also counts its own fallbacks. |
+| A stream went on after its sender's second fallback for a key. | `WP.PIN` compared the keys of two bypasses, and not their times. | It also refuses a bypass that is over 30 s later than the header's. A header may have a bypass with no time yet, so each client also counts its own fallbacks. |
 | Go's `Warm` replaced a group's rows with rows that no read accepts. | It read the generation by a call that can fall back, and so got one that was never stored. | It reads and starts the generation without a fallback, as the other clients do. |
 
-An independent model found that the first of these fixes broke WebSockets through a Node.js proxy with no client. The proxy relays its callee's header, and took that for another service's mark, which it could not pin. A relayed mark now counts as coming from the peer that named it.
+An independent model found that the first of these fixes broke WebSockets through a Node.js proxy with no client. The proxy relays its callee's header, and took that for another service's mark, which it could not pin. A relayed mark now counts as coming from the peer that named it. It also found that to refuse every later bypass aborted sound streams, since parallel calls give one bypass different times. The 30 s of room hide nothing: a receiver takes only rows that were loaded a minute after its bypass, from a standby under 30 s behind.
 
 **Cost.** A request that copies `waypoint-token` without `waypoint-sender`, or in a fork, makes its callee ask every region. A stream now ends at any fallback after its header, as the manual says.
 

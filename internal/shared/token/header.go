@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A stream's header leaves while its sender's session is still in use. Pins make the header's
@@ -60,11 +62,25 @@ func (header Marked) CheckBypass(session Marked) error {
 	return nil
 }
 
+// bypassSpread is how much later than a header's bypass the session's may be. Parallel calls give one bypass
+// different times. The receiver takes only rows that were loaded a minute after the header's, from a standby that
+// was under 30 s behind, so those are newer than both.
+const bypassSpread = 30 * stamp.Second
+
+// DateBypass gives the present time to each bypass that has none.
+func (header Marked) DateBypass(now stamp.Time) {
+	for i := range header.tokens {
+		if b := &header.tokens[i].Bypass; b.Keys != 0 && b.At == 0 {
+			b.At = now
+		}
+	}
+}
+
 // predatesBypass reports whether t has bypassed the cache again, perhaps for the same keys. A header
 // whose bypass has no time yet cannot show that, so clients also count their own.
 func (header Marked) predatesBypass(t Token) bool {
-	return t.Bypass.Keys != 0 && slices.ContainsFunc(header.tokens, func(h Token) bool {
-		return h.Cluster == t.Cluster && h.Bypass.At != 0 && (t.Bypass.At == 0 || t.Bypass.At > h.Bypass.At)
+	return slices.ContainsFunc(header.tokens, func(h Token) bool {
+		return h.Cluster == t.Cluster && h.Bypass.At != 0 && t.Bypass.At > h.Bypass.At+bypassSpread
 	})
 }
 

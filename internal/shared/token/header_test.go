@@ -1,15 +1,27 @@
 package token
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 func TestAHeaderDoesNotStandForALaterBypassOfItsKeys(t *testing.T) {
-	marked := func(bypass Bypass) Marked { return Marked{tokens: []Token{{Cluster: 1, Now: 9, Bypass: bypass}}} }
-	undated, early, late := Bypass{Keys: 1}, Bypass{Keys: 1, At: 5}, Bypass{Keys: 1, At: 6}
+	const undated, early, soonAfter, late = 0, stamp.Second, 31 * stamp.Second, 32 * stamp.Second
+	marked := func(at stamp.Time) Marked {
+		return Marked{tokens: []Token{{Cluster: 1, Now: late, Bypass: Bypass{Keys: 1, At: at}}}}
+	}
 	for _, c := range []struct {
-		header, session Bypass
-		stands          bool
-	}{{early, early, true}, {late, early, true}, {undated, early, true}, {early, late, false}, {early, undated, false}} {
-		if err := marked(c.header).CheckBypass(marked(c.session)); (err == nil) != c.stands {
+		header, session, now stamp.Time
+		stands               bool
+	}{
+		{early, early, late, true}, {late, early, late, true}, {undated, late, late, true},
+		{early, soonAfter, late, true}, {early, undated, soonAfter, true}, // as from a parallel call
+		{early, late, late, false}, {early, undated, late, false},
+	} {
+		session := marked(c.session)
+		session.DateBypass(c.now)
+		if err := marked(c.header).CheckBypass(session); (err == nil) != c.stands {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
