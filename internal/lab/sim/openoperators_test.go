@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+// Open bugs of restarts, restores and syncs; see open_test.go.
+
+func TestAMarkOutlastsARestartOfAllNodesTogether(t *testing.T) {
+	expectFailure(t, "a stream gets LOST", "the mark got LOST", Chaos, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		out := w.openStream(w.machines[0])
+		for _, m := range w.machines {
+			m.stopAsPlanned()
+		}
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(second)
+		if err := w.ask(w.sync(w.machines[0], newSession(), out)).op.Err; err != nil {
+			w.failf("the mark got %v", err)
+		}
+	})
+}
+
+// The poll's answer is the last thing to cross, ahead of the write that it tells of.
+func TestASessionThatSyncedJustBeforeACutIsServedAtHome(t *testing.T) {
+	expectFailure(t, "a session is refused everywhere", "stranded", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		m := w.regions[0][0]
+		w.runFor(second)
+		for _, far := range w.regions[1] {
+			w.load(far, 10, 200)
+		}
+		for range 20 {
+			w.runFor(w.between(second, second+10*ms))
+			var mend func()
+			sync := w.syncAll(m, newSession())
+			sync.then = func(*call) { mend = w.isolateRegion(1) }
+			w.send(sync, 0)
+			w.stepUntil("its answer", func() bool { return mend != nil })
+			w.runFor(500 * ms)
+			if err := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, m, sync.session, nil)).op.Err; err != nil {
+				w.failf("stranded: %v", err)
+			}
+			mend()
+		}
+	})
+}
+
+// Every byte that a node can read is as after a reboot at the moment of the snapshot.
+func TestDecisionsHaltOnceWholeVolumesArePutBackUnsaid(t *testing.T) {
+	expectFailure(t, "a hold is granted twice after a restore", "granted twice", Disaster, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		backUp(w.machines)
+		w.expectReply(w.machines[0], w.seatDecision("SET", "ada", "NX"), "OK")
+		w.restoreWhole(w.machines)
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(second)
+		if answer := w.attempt(w.machines[0], w.seatDecision("SET", "bob", "NX")); answer.Err == nil {
+			w.failf("granted twice: %q", answer.Results[0].Value)
+		}
+	})
+}
+
+// The loss is dated by the new clocks, and so before the ID.
+func TestAnIDIsRefusedAfterARecoveryOnSlowClocks(t *testing.T) {
+	expectFailure(t, "an ID is decided twice after a loss", "decided twice", Disaster, []int{3}, asItIs, func(w *world) {
+		const slowBy = 5 * second
+		w.runFor(second)
+		first := w.seatDecision("INCR")
+		w.expectReply(w.machines[0], first, "1")
+		w.destroy(0, -slowBy)
+		w.awaitReady()
+		w.resumeDecisions()
+		w.runFor(slowBy)
+		if answer := w.attempt(w.machines[0], first); answer.Err == nil {
+			w.failf("decided twice: %q", answer.Results[0].Value)
+		}
+	})
+}
+
+// Releases before 7bc46f7 did not record that a retirement was planned.
+func TestDecisionsGoOnAfterAnUpgradeWhoseFirstRegionWasRetired(t *testing.T) {
+	expectFailure(t, "an upgraded cluster asks for home resume", "home resume", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		(&operator{world: w}).endRegion(0)
+		w.edit(0, func(region *topology.Region) { region.RetiredByOldRelease = true })
+		w.runFor(second)
+		if err := w.attempt(w.regions[1][0], w.seatDecision("INCR")).Err; err != nil {
+			w.failf("refused: %v", err)
+		}
+	})
+}
