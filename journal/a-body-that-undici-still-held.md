@@ -8,6 +8,8 @@
 
 **Fix.** A Readable is replaced by a Readable, which stays unread until undici reads it, and passes failures both ways. The client knows both names of the method. If a request has neither, it warns and spoils the token, so that the server refuses the WebSocket.
 
+An independent model then found that a `form-data` body hung, since undici destroys that old kind of stream as it ends, which `pipeline` takes for a failure. Such a body is now piped by hand.
+
 undici has no public way to hold up the body or the socket of a request that another module makes. A dispatcher of ours would not reach `@fastify/http-proxy`, which makes its own.
 
 **Cost.** None.

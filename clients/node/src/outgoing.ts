@@ -124,12 +124,19 @@ async function* covered<T>(body: AsyncIterable<T>, outlet: Outlet): AsyncGenerat
   await outlet.cover();
 }
 
+/** undici destroys a stream of the old kind, such as form-data's, as it ends. So later listeners hear "close" before "end". */
+function pipeOldStream(body: Readable, to: Transform): void {
+  body.on("end", () => to.end()).on("close", () => process.nextTick(() => to.writableEnded || to.destroy()));
+  body.pipe(to, { end: false });
+}
+
 /** The same for a Readable, whose methods undici goes on using. It is left unread until undici reads, since a retry may need it. */
 function coveredReadable(body: Readable, outlet: Outlet): Readable {
   const pass = (done: (error?: Error | null, piece?: unknown) => void, piece?: unknown) => void Promise.resolve(outlet.cover()).then(() => done(null, piece), done);
   const passed = new Transform({ objectMode: true, highWaterMark: 1, transform: (piece, _, done) => pass(done, piece), flush: pass });
+  const connect = () => (Symbol.asyncIterator in Object(body) ? pipeline(body, passed, () => {}) : pipeOldStream(body, passed));
   // undici hears of each failure through listeners of its own.
-  return passed.on("error", () => {}).once("resume", () => pipeline(body, passed, () => {}));
+  return passed.on("error", () => {}).once("resume", connect);
 }
 
 /** The method of a request that takes the socket after a switch of protocols: up to undici 7, and from 8. */

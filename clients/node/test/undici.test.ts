@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { channel } from "node:diagnostics_channel";
 import { EventEmitter, once } from "node:events";
-import { PassThrough } from "node:stream";
+import { PassThrough, Stream, type Writable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { request as send } from "undici";
@@ -64,4 +64,22 @@ test("a WebSocket that cannot be followed is refused", (t) => {
   const { mock } = t.mock.method(process, "emitWarning", () => {});
   const { headers } = upgrade(new Session(), {});
   assert.deepEqual([isWhole(headers.filter((_, i) => headers[i - 1] === HEADER).join(", ")), mock.callCount()], [false, 1]);
+});
+
+test("a stream of the old kind, as form-data makes, is sent whole", async (t) => {
+  const url = await service(t, undefined, async (request, response) => response.end(await text(request)));
+  const body: Stream = Object.assign(new Stream(), {
+    readable: true,
+    writable: false,
+    write() {},
+    destroy: () => void body.emit("close"),
+    pipe(to: Writable, options: { end?: boolean }) {
+      Stream.prototype.pipe.call(body, to, options);
+      for (const piece of ["seat=", Buffer.from("12A")]) body.emit("data", piece);
+      body.emit("end");
+      return to;
+    },
+  });
+  const reply = await send(url, { method: "POST", headers: requestHeaders(new Session()), body: body as never });
+  assert.equal(await reply.body.text(), "seat=12A");
 });
