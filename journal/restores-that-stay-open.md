@@ -11,3 +11,7 @@ Every node then holds what it would hold had the pair only lost power at the mom
 ## A third replica that was killed just after a write
 
 The shard drops its older values, and status reports it. The third replica's journal ends before times that other groups' writes depend on. The pair needed no third to commit, so it may have replaced any value in those times, and the nodes would hold just the same. Keeping the values could then show one beside a write that depends on its replacement. So no fix can both keep them and answer rightly.
+
+## What did not reproduce
+
+The oracle excuses an older session that meets a write whose dependency a restore destroyed. With `excusedAfterRestore` and `revivedByRestore` both off, 750 random restores of one or two regions passed. That is too few to call the excuses needless, so they stay.

@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | 42021766 `-scopes` | a used key was taken for unused | [A real bug](rows-after-a-lost-region.md), fixed. |
 | 77007706 `-scopes` | a wrong error | [A real bug](a-scope-in-an-unknown-region.md), fixed. |
-| 42072947 `-scopes` | a needless loss | A real bug; see below. |
+| 42072947 `-scopes` | a needless loss | A real bug, still open; see below. |
 | 42084648 | a needless refusal | A real bug, still open; see below. |
 | 77004545 | a wrong deadline | The oracle. |
 | 77002867 `-decisions` | a needless `LOST` | The oracle. |
@@ -19,6 +19,14 @@ With these changes, each seed passes at 2ca5181a.
 - **77004545.** A change of TTL holds for a fill's [twin](a-ttl-change-beside-a-fill.md), which is a fill whose miss did not see the first. The oracle took a miss to have seen everything up to its session's latest write. But a token lists such a write so that reads need not wait for its time. The oracle now goes by the token's cut, except for fills in the session's own past.
 - **77002867.** A read met the mark of an open atomic write, whose commit record was on a shard that had given up its values. The session might have depended on that record, so `LOST` was right. The oracle now allows it for keys of such writes, and for no others.
 - **77008922.** A token named a restart that only a lost region knew of. It gets `TRYAGAIN` until every node has spoken, and then `LOST`. All nodes had just restarted, and the oracle gave them a second. That one refusal, of a session that had used the lost region, now has the 4 s that the same roll has after a restore.
+
+## A floor that stepped over a gap
+
+In 42072947 a scope's two regions were parted, and one was then lost. An outside region [holds its floor back](a-scopes-dead-region.md) to what the survivor has. But it had caught up on the lost region by a backlog, which leaves out replaced versions, and a floor may not rest inside such a gap. So the floor stepped to the gap's end, past what the scope had. The final time had to cover that, and the scope dropped its values.
+
+**Tried:** holding that region's floor at the gap's start. It cured the story, and passed 1,500 schedules with scopes. But one gap spans the backlogs of all regions, and the floor for the scope's other region went on into it. Every session of the outside region was then refused its second read, on any shard, for as long as the scope was parted. That takes one fault fewer than the loss, so the change was dropped. `TestAnOutsiderServesAfterItsBacklogThoughAScopeIsParted` fails with it. Holding every region's floor would stop the outsider from showing any other's new writes for as long, and was not built.
+
+`TestAScopeThatWasPartedFromALostRegionKeepsItsValuesAfterAnOutsidersBacklog` is expected to fail.
 
 ## A write that overtakes its past
 

@@ -63,6 +63,22 @@ func TestAScopeThatWasPartedFromALostRegionKeepsItsValuesAfterAnOutsidersBacklog
 	})
 }
 
+// A fix for that must keep this. One gap spans the backlogs of both of the scope's regions.
+func TestAnOutsiderServesAfterItsBacklogThoughAScopeIsParted(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		w.scopeBeyondOutsider()
+		w.load(w.regions[1][0], 5, 5*ms)
+		w.cutPipes(5*second, pipesBetween(w.regions[2], w.regions[1])...)
+		w.set(w.regions[2][0], 0, newSession())
+		w.cutPipes(2*second, pipesBetween(w.machines[3:], w.regions[0])...)
+		w.runFor(4 * second)
+		first := w.get(outsider, 1, newSession())
+		w.expect(nil, first)
+		w.expect(nil, w.get(outsider, 1, first.session))
+	})
+}
+
 // The way through the first region is far shorter than the link that writes take. The node has no replica.
 func TestASessionThatOvertakesItsWritesIsNotRefused(t *testing.T) {
 	shortcut := func(p *plan) {
