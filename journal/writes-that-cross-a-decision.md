@@ -30,6 +30,8 @@ A result is not brought back if an ordinary write lies between it and the messag
 
 An independent model found three flaws in the first version, on real processes. It compared deadlines, so after `GETSET` none passed for the same as none, and the new value got the old one's TTL. A fill that followed the message's delete hid the crossing. And a deadline from behind a cut ended increments that were made after it. Such a deadline is now dropped, since in time it would have left a new counter with no TTL.
 
+The simulator then found that the mark of an earlier message's atomic write passed for an ordinary write in between. Only values count now.
+
 ## Cost
 
 Three bytes in a message's write, which also takes the slower way through the merge.

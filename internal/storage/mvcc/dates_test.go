@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -14,6 +15,19 @@ func TestALossHidesAResultByItsDate(t *testing.T) {
 		result := Record{Version: stamp.Version{Time: loss - 60*stamp.Second}, Type: table.List}
 		if SetDates(&result, dates); Predates(&result, loss) != hidden {
 			t.Errorf("a result with the dates %v: hidden is %t", dates, !hidden)
+		}
+	}
+}
+
+func TestOnlyAnOrdinaryWriteComesBetweenAResultAndAMessage(t *testing.T) {
+	at := func(n stamp.Time) stamp.Version { return stamp.Version{Time: longAgo + n} }
+	message, earlier := Record{Version: at(3)}, Record{Version: at(2)}
+	MarkOfMessage(&message)
+	MarkOfMessage(&earlier)
+	for name, r := range map[string]Record{"a set": {Version: at(2)}, "a message": earlier, "a mark": Mark{Version: at(2)}.Record()} {
+		s, e := New(slab.NewOnHeap()), stamped(0, longAgo+5, r)
+		if s.Add(e); s.WrittenBetween(e.Hash, e.Key, at(1), &message) != (name == "a set") {
+			t.Errorf("%s is misjudged", name)
 		}
 	}
 }

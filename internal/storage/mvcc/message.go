@@ -14,6 +14,7 @@ func OfMessage(r *Record) bool {
 }
 
 // WrittenBetween reports whether a key may have had a write, other than a message's, between a version and a message's write.
+// An atomic one counts once it is applied, since its mark may be another message's.
 func (s *Store) WrittenBetween(hash uint64, key []byte, low stamp.Version, message *Record) bool {
 	between := func(v stamp.Version) bool { return low.Less(v) && v.Less(message.Version) }
 	counts := func(r *Record) bool {
@@ -25,7 +26,7 @@ func (s *Store) WrittenBetween(hash uint64, key []byte, low stamp.Version, messa
 	}
 	for _, list := range s.chains.get(hash).lists() {
 		for _, l := range list.links {
-			if e := l.entry; between(e.Rank()) && string(e.Key) == string(key) && e.Flags&Filled == 0 && !OfMessage(&e.Record) {
+			if e := l.entry; between(e.Version) && string(e.Key) == string(key) && e.Flags&Filled == 0 && !OfMessage(&e.Record) {
 				return true
 			}
 		}
