@@ -1,0 +1,13 @@
+# What the fixes of decisions cost
+
+The fixes after 2ca5181a touch the hot path in three places. A plain read checks its group's announcement, a write is checked against its key's dates, and `WP.DO` waits for a fresh report. So 2ca5181a and fc1e6ba8 were timed in turn, three times each, on an otherwise idle machine of 32 AMD EPYC cores. Three nodes of one region had six cores, and the load sixteen others.
+
+| measure | 2ca5181a | fc1e6ba8 |
+| --- | --- | --- |
+| Booking's p50 in ms, `waypoint bench --rate 300000 --duration 8s` | 18.9, 10.9, 13.2 | 13.7, 12.8, 15.4 |
+| Its p99 | 50, 34, 36 | 34, 43, 52 |
+| One caller's decision, p50 in ms, by `cmd/decisions` | 0.64, 0.43, 0.57 | 0.62, 0.59, 0.77 |
+| Thousands of decisions a second on one counter, from 1,536 sessions | 245, 336, 291 | 238, 250, 235 |
+| The same with `WP.SET` | 192, 293, 228 | 229, 239, 225 |
+
+No run had a wrong answer or an aborted booking. The booking's medians lie within the older release's own range. A hot counter is about a fifth slower. Plain commands and several regions were not timed, and neither were the fixes that followed fc1e6ba8.
