@@ -251,6 +251,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [six-hundred-nodes](six-hundred-nodes.md) | what ran out first | current |
 | [resting](resting.md) | slower ticks for an idle cluster, and why they were left out | open |
 | [idle-cost-by-size](idle-cost-by-size.md) | what an idle node costs | current |
+| [what-the-fixes-of-decisions-cost](what-the-fixes-of-decisions-cost.md) | bookings and counters, against 2ca5181a | current |
 | [valkey-tuning](valkey-tuning.md) | setting Valkey up fairly | current |
 | [first-version](first-version.md) | the first figures | replaced by [later figures](figures-on-one-machine.md) |
 | [the-main-job-on-sixty-machines](the-main-job-on-sixty-machines.md) | bookings on 600 nodes, against 6069996 | open |

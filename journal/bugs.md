@@ -289,6 +289,8 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | fixed by one flight, and copies of what TCP has not delivered |
 | [logs-that-nobody-reads](logs-that-nobody-reads.md) | nodes that their logs' reader blocked or ended | fixed |
 | [getex-read-before-it-had-room](getex-read-before-it-had-room.md) | a crowd of `GETEX` passed the bound on memory | fixed |
+| [large-collections-read-together](large-collections-read-together.md) | memory that readers of one hash took | open: decisions, and repeated fields |
+| [no-headroom-in-an-overfull-shard](no-headroom-in-an-overfull-shard.md) | holds that could not be released | fixed |
 | [keys-that-wait-on-disk](keys-that-wait-on-disk.md) | empty values, and a page of `SCAN` with no bound | fixed |
 | [keys-with-a-byte-order-mark](keys-with-a-byte-order-mark.md) | a removed user still logged in | fixed |
 
@@ -313,7 +315,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-loss-elsewhere](a-loss-elsewhere.md) | `LOST` for a session that needed nothing of it | open |
 | [many-restarts](many-restarts.md) | two lists of 16 | fixed |
 | [times-in-an-outage](times-in-an-outage.md) | honest times that a restarted group refused | open |
-| [a-third-replica-that-was-replaced](a-third-replica-that-was-replaced.md) | a rebuild that dropped the only copy of what a restore lacked | fixed, but for a third node that starts empty |
+| [a-third-replica-that-was-replaced](a-third-replica-that-was-replaced.md) | a rebuild that dropped the only copy of what a restore lacked | fixed, but for some restores beside a third node that starts empty |
 | [recovering-under-a-restored-map](recovering-under-a-restored-map.md) | groups that waited for good | fixed |
 | [a-loss-and-a-change-of-scope](a-loss-and-a-change-of-scope.md) | a miss in place of `LOST` | fixed; a needless `LOST` is open |
 | [a-dependent-that-was-not-yet-committed](a-dependent-that-was-not-yet-committed.md) | a write that an inquest missed | fixed |
@@ -377,4 +379,5 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-group-that-was-founded-late](a-group-that-was-founded-late.md) | a needless loss beside a new region | fixed |
 | [a-scope-in-an-unknown-region](a-scope-in-an-unknown-region.md) | a scope that was called abandoned | fixed |
 | [restores-that-stay-open](restores-that-stay-open.md) | two cases of undeclared restores | open |
-| [seeds-after-decisions](seeds-after-decisions.md) | seven failing schedules, traced | open: one needless refusal |
+| [seeds-after-decisions](seeds-after-decisions.md) | seven failing schedules, traced | open: a needless loss and a refusal |
+| [an-era-ahead-of-its-loss](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
