@@ -8,7 +8,7 @@
 | An Express login with `cookie.expires = false` deleted its own session. | `maxAge` was then `false`, which passed for an age that had run out. | An age that is no number means the store's whole life. |
 | An Express session ended while its cookie was good, after `req.session.save()`. | The TTL was the time that the old cookie had left, and express-session then renewed the cookie. | The TTL is the cookie's whole age. |
 | A long poll logged the user in again after a logout. | The session had expired, so the logout came with no cookie. The poll's `touch` was a full save. | A save or a touch first reads the session, and writes nothing if it has ended. A touch keeps the data that it finds. |
-| After a logout or a second login that answered with a file, another region had the old state. | The early save noticed only changed data, and not a removed session or a new ID. | It notices both. |
+| After a logout or a second login that answered with a file, another region had the old state. | The early save noticed only changed data, and not a removed session or a new ID. | It notices both, however the session was removed. |
 
 **Cost.** An Express save of an existing session makes one more read. A request that outlasts its session's `maxAge` loses its changes, where express-session's own store would bring the session back. A Django logout makes two deletes even for a session that is not there.
 

@@ -5,7 +5,7 @@ import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type LoadOptions, type RevisedOptions, type Revision, revisionOption, type Source } from "./load.js";
-import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
+import { failIn, FEW_TOKENS, MAX_JOINED, Merger, type Patience } from "./merge.js";
 import { MESSAGE_HEADER, type MessageId } from "./message.js";
 import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
@@ -263,6 +263,7 @@ export class Client extends Decisions {
   async messageHeaders(...otherClusters: Handle[]): Promise<Record<string, string>> {
     if (otherClusters.length >= MAX_CLUSTERS) throw new WaypointError("INVALID", `a message takes the stamps of up to ${MAX_CLUSTERS} clusters`);
     const { session } = this;
+    await session.unanswered.leaving;
     const stamps = await Promise.all([this, ...otherClusters].map((client) => (client as Client).#using(session).#call("WP.STAMP", [])));
     return { [HEADER]: session.export(), [MESSAGE_HEADER]: stamps.join(".") };
   }
@@ -317,7 +318,20 @@ export class Client extends Decisions {
     const written = write && (keys ?? before.slice(0, 1));
     if (written) session.unanswered.passThoseOf(written);
     const patience = this.#merger.patience(quick);
-    const sent = await this.#merger.beforeCall(session, patience);
+    const earlier = written && session.unanswered.leaving;
+    const left = written && (earlier || session.marks().size > 0) ? session.unanswered.awaitsSync() : undefined;
+    let sent: string[];
+    try {
+      sent = await this.#merger.beforeCall(session, patience);
+      if (earlier) {
+        await earlier;
+        session.unanswered.passThoseOf(written);
+        sent = session.tokens();
+        if (sent.length > MAX_JOINED) sent = await this.#merger.beforeCall(session, patience);
+      }
+    } finally {
+      left?.(); // it leaves before anybody hears of that
+    }
     const asSent = this.#merger.join(sent);
     const args = [...before, asSent, ...after];
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.

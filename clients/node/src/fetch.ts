@@ -58,6 +58,7 @@ function covered(outlet: Outlet): TransformStream {
 
 async function exchange(cache: Handle, request: Request, options: RequestInit, streamed: boolean): Promise<Response> {
   const { session } = cache;
+  await session.unanswered.leaving;
   await cache.compact(session);
   const outlet = streamed && request.body ? new Outlet(session) : undefined;
   // Only the session that a header was copied from knows what the copy's mark stands for.

@@ -63,7 +63,7 @@ export class Login {
   #dueChange(): ((done: (error?: Error) => void) => void) | undefined {
     const [data, { session, sessionID, sessionStore }] = [this.#data, this.request];
     if (data === session && isData(data)) return this.#changed ? (done) => data.save(done) : undefined;
-    if (data != null || !sessionStore?.destroysUnset) return undefined;
+    if (session != null || !sessionStore?.destroysUnset) return undefined;
     return (done) => {
       const args: [typeof done] = [done];
       this.#follow(() => sessionStore.destroy(sessionID, ...args), args);

@@ -12,7 +12,7 @@ export const FEW_TOKENS = 8;
 /** So many still pass most proxies. */
 const TOKENS_IN_A_HEADER = 64;
 /** How many go in one command. Servers take 1,024. */
-const MAX_JOINED = 512;
+export const MAX_JOINED = 512;
 
 /** That of a whole call, with the merges before and after it. */
 export interface Patience {

@@ -31,7 +31,19 @@ export class Unanswered {
   /** The time of the token that it last made for each cluster and era. The next takes that one's place. */
   readonly #passed = new Map<string, bigint>();
 
+  /** Resolves once the writes that are waiting for a sync have left or failed. Only then do they have versions to pass. */
+  leaving: Promise<unknown> | undefined;
+
   constructor(private readonly session: Session) {}
+
+  /** Counts a write in `leaving` until the call that this returns. */
+  awaitsSync(): () => void {
+    let left!: () => void;
+    const all: Promise<unknown> = (this.leaving = Promise.all([this.leaving, new Promise<void>((resolve) => (left = resolve))]).then(() => {
+      if (this.leaving === all) this.leaving = undefined;
+    }));
+    return left;
+  }
 
   /** Lists a write until the call that this returns. */
   add(keys: readonly Argument[], entry: Sent): (mayLand: boolean) => void {

@@ -99,6 +99,7 @@ test("a logout ends a session that its region does not see", async (t) => {
 
 const changes: Record<string, [user: string, change: Page]> = {
   "a session that is unset": ["nobody", (request) => Reflect.set(request, "session", null)],
+  "a session that is deleted": ["nobody", (request) => Reflect.deleteProperty(request, "session")],
   "a new ID for the same data": ["ada", async (request) => (await call(request.session, "regenerate"), (request.session.user = "ada"))],
 };
 for (const [name, [user, change]] of Object.entries(changes)) {
