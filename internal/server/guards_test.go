@@ -16,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 func TestNoCommandPanicsAStartingNode(t *testing.T) {
@@ -198,5 +199,21 @@ func TestAUserLearnsNothingOfKeysThatItMayNotRead(t *testing.T) {
 	c.Expect("WP.LOAD fare new UNUSED", "-NOPERM")
 	if counted() {
 		t.Error("INFO counts keys for a user who may not run DBSIZE")
+	}
+}
+
+func TestALargeCollectionIsFetchedInTurn(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	c.Expect("HSET cart bags "+strings.Repeat("v", 2*smallBytes), ":1")
+	var turns [piecesAtOnce]*socket.Poller
+	for i := range turns {
+		turns[i] = <-r.pieces
+		r.pieces <- turns[i]
+	}
+	c.Expect("HGETALL cart", "*[$bags $vvv")
+	next := <-r.pieces
+	if r.pieces <- next; next == turns[0] {
+		t.Error("it took no turn, so any number of such values may be copied at once")
 	}
 }

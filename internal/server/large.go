@@ -134,7 +134,11 @@ func (c *pipeline) gather(r *request) (*body, error) {
 func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 	again := &host.Call{Op: gateway.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
 	again.OwnReplica = r.OwnReplica
-	if err := c.call(again); err != nil {
+	call := c.call
+	if transfer > 0 {
+		call = c.fetch // in turn, or a node would copy every reader's values in one batch
+	}
+	if err := call(again); err != nil {
 		return err
 	}
 	r.Results, r.Token, r.reread = again.Results, again.Token, &again.Op

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
 func withLimit(limit int64, replicas int) *Node {
@@ -43,5 +47,16 @@ func TestTheSpillIndexBorrowsOnlyFreeMemory(t *testing.T) {
 	}
 	if n.lendToIndex(-1); n.env.IndexBytes != least {
 		t.Errorf("with no room, each index may take %d bytes, want %d", n.env.IndexBytes, least)
+	}
+}
+
+func TestANodeThatIsFullToTheBrimStillTakesAFewEntries(t *testing.T) {
+	n, arena := withLimit(16<<20, 0), slab.NewOnHeap()
+	n.env.Arenas, n.env.Reclaimer = slab.Arenas{arena}, new(mvcc.Reclaimer)
+	for store, i := mvcc.New(arena), 0; arena.Bytes() < n.limit; i++ {
+		store.Put(fmt.Append(nil, i), mvcc.Record{Version: stamp.Version{Time: 1}, Value: make([]byte, 1000)})
+	}
+	if n.measureMemory(); !n.env.Full || n.env.Headroom == 0 || n.env.Headroom > n.share(trickleShare) {
+		t.Errorf("the node is full: %v, with a headroom of %d", n.env.Full, n.env.Headroom)
 	}
 }

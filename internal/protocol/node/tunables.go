@@ -115,6 +115,8 @@ const (
 	// Writers wait from brimShare of everything together. A node that evicts stays
 	// that full, so it lets entries take burstShare in any case.
 	brimShare, burstShare = 95, 22
+	// A full node lets entries take trickleShare in any case, so that holds can still be released.
+	trickleShare = 2
 	// A node overflows once its spilled entries take overflowShare on disk, or in memory
 	// both indexShare and all the room that values have left. If that does not stop them,
 	// writes are refused from diskShare.
