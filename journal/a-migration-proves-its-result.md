@@ -35,6 +35,8 @@
 
 The others were compared on paper. A key that clients set all the time never agrees at one moment, so a new blind write between two looks counts as agreement: it has replaced whatever the import left.
 
+At first a key differed if it stood still for 10 ms in two rounds. An independent model testing this fix then failed every import beside plain `SET`s from another region, which take longer to come. Now a key that has changed since the last round must stand still for a second. One that has not is judged at once, so many real differences cost no more time.
+
 The first run of the random test found a string that took no fill, because a conditional `EXPIRE` had made it a decided hint; see [a-row-that-a-decision-touched](a-row-that-a-decision-touched.md).
 
 **Cost.** The source is read twice, and so is the cluster. The command keeps 8 B for each key that it copies. Each home adds a pause of a second, and one more for each round that finds a difference. That was not timed on a large cache. A cluster with other applications' keys needs `--match` to exit 0.

@@ -30,8 +30,12 @@ It must be a value, and yet lose to every write that the import did not see.
 | A fill with a flag that says "written" | Each of seven tests of `Filled` would need it too, and the record keeps a fill's 55 B. |
 | **Screen it as a fill, and log a plain write at the fill's version** | Chosen. That version lies below every write that can still arrive. The key has no history, so there is no rival to judge. |
 
-**Cost.** A restore reads each row once more, and keeps 8 B for each loaded row. `WP.EXPORT` has two new words, which an earlier `waypoint export` refuses, and files have a new field. An earlier file lacks the kind, so its `Set`s still become rows. Its decided strings that begin with a group's generation become hints.
+An independent model testing this fix found two mistakes in it. The new tool took the 0 that nodes of 2ca5181a give for a `Set` to mean a loaded row, so fills now have a word too. And `--overwrite` sent loaded rows with a TTL, which a pause of 2 s made that much late, so `WP.SET` now takes a deadline.
+
+**Cost.** A restore reads each row once more, and keeps 8 B for each loaded row. `WP.EXPORT` has three new words, which an earlier `waypoint export` refuses, and files have a new field. An earlier file lacks the kind, so its `Set`s still become rows. Its decided strings that begin with a group's generation become hints.
 
 **What is left.** Outside a key's home, the read may come before a racing decision does. A load that found no row, or that raced the import's own write, leaves a key that looks deleted, and is not reported; see `test/known/scripts/absence_ahead_of_its_row.py`.
+
+A load that misses the key in a region which the value has yet to reach lands above it, and then cancels both; see `load_erases_a_restored_value.py` there. That took 359 of 20,000 values beside such loads, as racing fills always did. A version above those fills would also lie above a racing decision, and undo it, so that was not built.
 
 **Tests.** `TestEveryKindOfRecordOutlastsEveryCarrier`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` and the other tests in `restoreraces_test.go`.

@@ -35,7 +35,7 @@ func TestAMigrationMendsWhatCommandsBesideItsCopyHaveLeft(t *testing.T) {
 			t.Error(difference)
 		}
 	}
-	b.regions[0].Expect("WP.EXPORT fare", "*[:-1 :0 $455]")
+	b.regions[0].Expect("WP.EXPORT fare", "*[:-1 $loaded $455]")
 }
 
 func TestAMigrationFailsOnKeysThatItCannotMendOrCarry(t *testing.T) {
@@ -104,5 +104,26 @@ func TestAnIncrementThatOutlastsAMigrationIsMadeOnce(t *testing.T) {
 		t.Log("expected to fail:", difference)
 	} else {
 		t.Errorf("this passes now, so make it an ordinary test; the import gave %v:\n%s", err, out)
+	}
+}
+
+// A round's first two looks find the key standing still, and another write always follows the one that comes.
+func TestAMigrationSucceedsBesideSetsThatAreAlwaysOnTheirWay(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 1)
+	b.change(0, "SET fare 0")
+	b.changeOld("SET fare 1")
+	looks := 0
+	out, err := b.migrate(func(asked string) {
+		if !strings.Contains(asked, "\nGET\r") {
+			return
+		}
+		if looks++; looks%2 == 0 {
+			b.do(b.regions[0], "SET fare "+string(b.old.Do("GET", "fare").Text))
+			b.changeOld("SET fare " + strconv.Itoa(looks))
+		}
+	})
+	if err != nil {
+		t.Errorf("after %d looks, the import gave %v:\n%s", looks, err, out)
 	}
 }

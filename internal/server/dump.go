@@ -80,6 +80,8 @@ func appendKind(dst []byte, r *gateway.Result) []byte {
 		return resp.AppendBulk(dst, stateOf(r).Type.String())
 	case r.Found && r.Written:
 		return resp.AppendBulk(dst, "written")
+	case r.Found:
+		return resp.AppendBulk(dst, "loaded")
 	case decided:
 		return resp.AppendBulk(dst, "ended")
 	}

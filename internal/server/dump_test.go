@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -49,4 +50,16 @@ func TestAConnectionListsAndDumpsInTheSessionThatItIsGiven(t *testing.T) {
 	c.Expect("WP.SESSION new ALL", "-ERR")
 	c.Expect("KEYS *", "*[$fare]")
 	c.Expect("WP.EXPORT fare", "*[:-1 $written $399]")
+}
+
+// An import sends such a write again after any delay, so a TTL would not do.
+func TestAHintTakesADeadline(t *testing.T) {
+	const deadline = 4_200_000_000_000
+	c := start(t).dial()
+	c.Do("WP.SET", "fare", "399", "new", "PXAT", fmt.Sprint(deadline), "ID", "*", "REV", "0")
+	if got := c.Do("WP.EXPORT", "fare").Elems; (got[0].Int+30_000)/60_000 != (deadline+30_000)/60_000 || got[1].Int != 1 {
+		t.Errorf("the deadline is %d, and the kind %d", got[0].Int, got[1].Int)
+	}
+	c.Do(strings.Fields("WP.FILL row 399 " + miss(t, c, "row new"))...)
+	c.Expect("WP.EXPORT row", "*[:-1 $loaded $399]")
 }

@@ -2,10 +2,12 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // What it means for the two caches to agree on a key, and which differences a migration may mend by itself.
@@ -22,6 +24,17 @@ type pair struct {
 	copied, skipped bool
 	// mended says that it has been stored again.
 	mended bool
+	// changes counts the looks of this round at which it did not stand still, and changedAt is the last.
+	changes   int
+	changedAt time.Time
+	// lastRound, unless zero, is the fingerprint that it had then.
+	lastRound uint64
+}
+
+// fingerprint covers both values, and our deadline. The source's differs a little at each look.
+func (p *pair) fingerprint() uint64 {
+	ours, theirs := cmp.Or(p.ours, new(Row)), cmp.Or(p.theirs, new(Row))
+	return (keyspace.Hash(ours.Value)+uint64(ours.Expires.UnixMilli())+31*keyspace.Hash(theirs.Value))<<1 | 1
 }
 
 // look reads both sides of some pairs. The source comes last, since clients change it first.

@@ -64,7 +64,7 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 func (row *Row) takeKind(kind valkey.ValkeyMessage) error {
 	if kind.IsInt64() {
 		hint, err := kind.AsBool()
-		if row.Kind = Loaded; hint {
+		if hint { // release 2ca5181a gives 0 for a set and a fill alike
 			row.Kind = Disputed
 		}
 		return err
@@ -74,6 +74,8 @@ func (row *Row) takeKind(kind valkey.ValkeyMessage) error {
 	switch {
 	case typed:
 		row.Kind, row.Type = Decided, t
+	case string(name) == "loaded":
+		row.Kind = Loaded
 	case string(name) == "written":
 		row.Kind = Written
 	case string(name) == "ended":

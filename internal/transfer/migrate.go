@@ -47,7 +47,7 @@ func (l *Loader) Migrate(ctx context.Context, plan Migration) error {
 				return fmt.Errorf("keys are copied in their home: %w", err)
 			}
 			l.turnTo(opts)
-			m.home, m.copied, m.suspects = opts, nil, map[string]difference{}
+			m.home, m.copied, m.suspects = opts, nil, map[string]suspicion{}
 			if err := m.eachBatch(ctx, m.copy); err != nil {
 				return err
 			}
@@ -99,9 +99,9 @@ type migration struct {
 
 	// copied has the hashes of the keys that it has stored, in order once they are all there.
 	copied []uint64
-	// suspects are to be compared again, and mended says that the round has stored some key.
-	suspects map[string]difference
-	mended   bool
+	// suspects are to be compared again, and unsettled says that one of them has changed in this round.
+	suspects  map[string]suspicion
+	unsettled bool
 }
 
 func (m *migration) elsewhere(key string) bool {

@@ -80,9 +80,5 @@ func (l *Loader) setCommand(row *Row) []string {
 	if row.Kind != Disputed && row.Kind != Loaded {
 		return l.withExpiry([]string{"SET", row.Key, string(row.Value)}, row)
 	}
-	ttl := l.TTL
-	if !row.Expires.IsZero() {
-		ttl = max(row.Expires.Sub(l.now()), 1)
-	}
-	return withTTL([]string{"WP.SET", row.Key, string(row.Value), "new", "ID", "*", "REV", "0"}, ttl)
+	return append(l.withExpiry([]string{"WP.SET", row.Key, string(row.Value), "new"}, row), "ID", "*", "REV", "0")
 }

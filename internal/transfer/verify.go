@@ -23,7 +23,7 @@ import (
 //
 //  1. It waits until every region has its copies, since a change of TTL that finds no key writes nothing.
 //  2. After a pause, it compares each of the source's keys, and each of the cluster's that the source lacks.
-//  3. It does both again for the keys that differed or were mended, until a round has mended nothing.
+//  3. It does both again for the keys that differed or were mended, until a round finds them all as the last did.
 
 const (
 	// A change that the source has may take lookPause to get here, and a slow client's may take roundPause.
@@ -44,27 +44,38 @@ const (
 	perhapsEvicted
 )
 
-// settle looks at some pairs until each agrees or stands still, and notes the suspects.
+// suspicion is how a key came out of a round, with the fingerprint of its pair.
+type suspicion struct {
+	how   difference
+	print uint64
+}
+
+// settle looks at some pairs until each agrees or stands still, and notes the suspects. One that has
+// changed since the last round is in use, so it must stand still for as long as a write may take to come.
 func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends bool) error {
-	for looks := 1; len(pairs) > 0; looks++ {
+	for first := true; len(pairs) > 0; first = false {
 		before := make([]pair, len(pairs))
 		for i, p := range pairs {
 			before[i] = *p
 		}
+		asked, pause := time.Now(), roundPause/4
 		if err := m.look(ctx, r, pairs); err != nil {
 			return err
 		}
 		var again []*pair
 		for i, p := range pairs {
-			first, leftOut := looks == 1, m.source.leftOut.has(p.key)
+			leftOut := m.source.leftOut.has(p.key)
 			mendable := mends && !leftOut && p.mendable(m.plan.Overwrite)
-			still := alike(p.ours, before[i].ours) && alike(p.theirs, before[i].theirs)
+			still := !first && !mendable && alike(p.ours, before[i].ours) && alike(p.theirs, before[i].theirs)
+			if !still {
+				p.changes, p.changedAt, pause = p.changes+1, time.Now(), lookPause
+			}
 			switch {
 			case !leftOut && p.agrees(m.now()), !first && p.wasSetSince(&before[i]):
 				if p.mended {
 					m.suspect(p, unproved)
 				}
-			case looks == maxLooks, !first && still && !mendable:
+			case p.changes == maxLooks, still && (p.lastRound == 0 || p.lastRound == p.fingerprint() || asked.Sub(p.changedAt) > roundPause):
 				m.suspect(p, m.differenceOf(p))
 			case !first && mendable:
 				if err := m.mend(ctx, r, p); err != nil {
@@ -75,7 +86,7 @@ func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends 
 				again = append(again, p)
 			}
 		}
-		if pairs = again; len(pairs) > 0 && !ctxtime.Sleep(ctx, lookPause) {
+		if pairs = again; len(pairs) > 0 && !ctxtime.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}
@@ -97,29 +108,31 @@ func (m *migration) differenceOf(p *pair) difference {
 func (m *migration) suspect(p *pair, how difference) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.mended = m.mended || p.mended; !m.source.leftOut.has(p.key) {
-		m.suspects[p.key] = how
+	if !m.source.leftOut.has(p.key) {
+		now := suspicion{how, p.fingerprint()}
+		m.suspects[p.key], m.unsettled = now, m.unsettled || p.mended || now.print != p.lastRound
 	}
 }
 
 // verify makes the rounds that follow the copy of a home's keys.
 func (m *migration) verify(ctx context.Context, v *verdict) error {
 	slices.Sort(m.copied)
-	for round := 1; round == 1 || len(m.suspects) > 0 && (round == 2 || m.mended); round++ {
+	for round := 1; round == 1 || m.unsettled && round <= maxRounds; round++ {
 		synced, err := m.awaitRegions(ctx)
 		if err != nil {
 			return err
 		}
+		last := m.suspects
 		compare := func(ctx context.Context, r *region, keys []Row) error {
 			pairs := make([]*pair, len(keys))
 			for i, row := range keys {
 				_, copied := slices.BinarySearch(m.copied, keyspace.Hash([]byte(row.Key)))
-				pairs[i] = &pair{key: row.Key, copied: copied}
+				pairs[i] = &pair{key: row.Key, copied: copied, lastRound: last[row.Key].print}
 			}
 			return m.settle(ctx, r, pairs, round < maxRounds)
 		}
-		again := rowsOf(m.suspects)
-		if m.suspects, m.mended = map[string]difference{}, false; round == 1 {
+		again := rowsOf(last)
+		if m.suspects, m.unsettled = map[string]suspicion{}, false; round == 1 {
 			again = m.lackedBySource(ctx, synced)
 			err = m.eachBatch(ctx, func(ctx context.Context, r *region, _ *primary, keys []Row) error { return compare(ctx, r, keys) })
 		}
@@ -130,8 +143,8 @@ func (m *migration) verify(ctx context.Context, v *verdict) error {
 			return err
 		}
 	}
-	for key, how := range m.suspects {
-		v[how] = append(v[how], key)
+	for key, s := range m.suspects {
+		v[s.how] = append(v[s.how], key)
 	}
 	return nil
 }
@@ -172,7 +185,7 @@ func (m *migration) awaitRegion(ctx context.Context, number stamp.Region, start 
 	return err
 }
 
-func rowsOf(suspects map[string]difference) iter.Seq2[Row, error] {
+func rowsOf(suspects map[string]suspicion) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		for key := range suspects {
 			if !yield(Row{Key: key}, nil) {
