@@ -346,7 +346,7 @@ No story is told twice. The 47 that were passed 376 of 376 times under `scripts/
 | story | now | the flaw that fails it |
 | --- | --- | --- |
 | Those of rows | Their clients reach servers through relays that send a command again after `TRYAGAIN`, so a stall causes no fallback. Any fallback that a story did not cause fails it. | Not tried. |
-| `loadIsShared`, `pageIsShared`, `slowLoader` | A relay keeps the lease for its first holder. There must be one load, where three passed. The server itself must make a caller wait, and renewals must come within a term. | No lease is asked for. The server gives one to all. Renewals are 600 ms apart. A slow load's TTL is not stretched. |
+| `loadIsShared`, `pageIsShared`, `slowLoader` | A relay keeps the lease for its first holder. There must be one load, where three passed. The server itself must make a caller wait, and renewals must come within a term. The page has 8 keys, where it had 50: those queued in the relay for over 5 s, and failed 2 of 7 runs in Python's threads. | No lease is asked for. The server gives one to all. Renewals are 600 ms apart. A slow load's TTL is not stretched. |
 | `slowClock`, `slowLink`, `verySlowLoader`, `mergeBeforeAFallback`, `racingDecisions` | Their assertions are errors again. | The first two: a slow reading is trusted; copies have no ration, and large values no patience. |
 | `refusalBesideACopy` | One try, where it had twenty. `TRYAGAIN` passes only after the client's 500 ms. | The client does not wait. |
 | `lateAnswer` | It counts the copies of the first 400 ms, which a stall can only lower. | Copies do not back off. |

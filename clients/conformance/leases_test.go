@@ -38,7 +38,7 @@ func (s *stage) keepLease() *keptLease {
 	l := &keptLease{stage: s}
 	var holder string
 	var renewedAt time.Time
-	l.cache = s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+	keep := func(words []string, pass func() []byte) []byte {
 		reply := pass()
 		switch {
 		case words[0] != "WP.LOAD" || len(words) < 5 || bytes.Contains(reply, []byte("\r\nrow\r\n")):
@@ -54,7 +54,8 @@ func (s *stage) keepLease() *keptLease {
 			return mustWait(words)
 		}
 		return reply
-	})
+	}
+	l.cache = s.listen(&relay{server: s.cluster.Node("us-east-2").Addr, steady: true, meddle: keep})
 	return l
 }
 

@@ -29,7 +29,8 @@ type relay struct {
 	// host is where it listens, if not on 127.0.0.1, and region is the servers that its map names.
 	host   string
 	region []string
-	// steady takes the place of meddle. It sends a command again for as long as the server gives TRYAGAIN.
+	// A steady relay first sends each command, again for as long as the server gives TRYAGAIN. Its
+	// meddle only sees the reply, so that no connection waits for another's trip to the server.
 	steady bool
 	// carried, if set, counts how often each connection has carried each command.
 	carried map[carriage]int
@@ -104,10 +105,12 @@ func (r *relay) answer(conn net.Conn, words []string, pass func() []byte) []byte
 	case "PING", "CLIENT", "WP.UNORDERED", "WP.WAITS", "WP.READY":
 		return pass()
 	}
-	for ; r.steady; time.Sleep(time.Millisecond) {
-		if reply := pass(); !bytes.Contains(reply, []byte("-TRYAGAIN ")) {
-			return reply
+	if r.steady {
+		reply := pass()
+		for ; bytes.Contains(reply, []byte("-TRYAGAIN ")); reply = pass() {
+			time.Sleep(time.Millisecond)
 		}
+		pass = func() []byte { return reply }
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

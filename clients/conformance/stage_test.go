@@ -22,7 +22,9 @@ func TestEveryClientPassesEveryStory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			driver := drivers[name](t)
 			east, west := cluster.Node("us-east-2").Addr, cluster.Node("us-west-2").Addr
-			steady := func(server string) []string { return (&stage{T: t}).listen(&relay{server: server, steady: true}) }
+			steady := func(server string) []string {
+				return (&stage{T: t}).listen(&relay{server: server, steady: true, meddle: passOn})
+			}
 			steadyEast, steadyWest := steady(east), steady(west)
 			for _, story := range stories {
 				t.Run(story.name, func(t *testing.T) {
