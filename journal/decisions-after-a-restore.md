@@ -8,10 +8,12 @@
 
 **Fix.** A group that starts from a copy, and has no two original disks, records when. That halts its decisions until `home resume`, and older IDs then get `BADID`. The group keeps its values, and its deciders go on from their last batch, since a copy is a state that a crash could have left.
 
+An independent test of the fix, by a model, found that status hid this halt until a decision was asked for. So a planned retirement could move every home to such a region, with no word. Status now always shows it, and the commands that move homes name any home that is halted.
+
 **Not chosen:** to count it as a loss. That would end sessions, and could hide the values of a cluster that had only been moved.
 
 **Cost.** A backup looks just like a directory that was moved. So moving two of a group's directories at once halts its decisions too. A node also remembers that its files were once a copy until its group's next audit. So a group whose directories were moved one by one halts once, if all its machines are then rebooted together. The journal has a new optional field.
 
 **What stays.** A snapshot of a whole volume keeps its inodes, and [cannot be told from a reboot](copied-journals.md#what-stays). Only `--restored` halts that. An import into a new cluster halts nothing either.
 
-**Tests.** `TestDecisionsHaltOnceAWholeClusterIsPutBackFromCopies` and `TestDecisionsGoOnIfAGroupHasTwoOriginalDisks`.
+**Tests.** `TestDecisionsHaltOnceAWholeClusterIsPutBackFromCopies`, `TestStatusTellsOfAStartFromCopiesBeforeAnyDecision` and `TestDecisionsGoOnIfAGroupHasTwoOriginalDisks`.

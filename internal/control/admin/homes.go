@@ -35,7 +35,7 @@ func (a *Admin) ListHomes(ctx context.Context) error {
 	return a.sayHalts(ctx)
 }
 
-// sayHalts tells of the keys that take no decisions.
+// sayHalts tells of the keys that take no decisions, even if none has been asked for.
 func (a *Admin) sayHalts(ctx context.Context) error {
 	regions, err := a.surveyOthers(ctx)
 	if err != nil {
@@ -45,7 +45,10 @@ func (a *Admin) sayHalts(ctx context.Context) error {
 		a.say("%s", halt)
 	}
 	for _, r := range regions {
-		if r.any(func(node *control.Report) bool { return len(node.Vitals.Scopes.Halted) > 0 }) {
+		isHome := slices.ContainsFunc(r.cluster.Scopes.LatestHomes().Rules(r.cluster), func(rule topology.Home) bool { return rule.Region == r.Index })
+		if r.any(func(node *control.Report) bool {
+			return len(node.Vitals.Scopes.Halted) > 0 || isHome && node.Vitals.Scopes.HaltedAt != 0
+		}) {
 			a.say("a loss has halted decisions in %s; once the longest hold has ended, run `waypoint home resume`", r.Name)
 		}
 	}

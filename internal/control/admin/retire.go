@@ -140,11 +140,14 @@ func (a *Admin) close(ctx context.Context, s *control.State) error {
 // vacate gives the region's homes to others.
 func (a *Admin) vacate(ctx context.Context, s *control.State) error {
 	m, err := a.cluster(ctx)
-	if err == nil && m.Decides(s.Index) {
-		a.say(`%s: moving its homes to other regions; see "waypoint home list"`, s.Name)
-		_, err = a.changeHomes(ctx, topology.HomeChange{Do: topology.VacateRegion, Region: s.Index})
+	if err != nil || !m.Decides(s.Index) {
+		return err
 	}
-	return err
+	a.say(`%s: moving its homes to other regions; see "waypoint home list"`, s.Name)
+	if _, err = a.changeHomes(ctx, topology.HomeChange{Do: topology.VacateRegion, Region: s.Index}); err != nil {
+		return err
+	}
+	return a.sayHalts(ctx)
 }
 
 // checkPlanned is control.CheckRetirement for a region that runs. A scope that is being

@@ -54,3 +54,15 @@ func TestDecisionsGoOnIfAGroupHasTwoOriginalDisks(t *testing.T) {
 		w.expectReply(w.machines[0], w.seatDecision("INCR"), "2")
 	})
 }
+
+func TestStatusTellsOfAStartFromCopiesBeforeAnyDecision(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		stopAll(w.machines)
+		markCopied(w.machines)
+		startAll(w.machines)
+		w.awaitReady()
+		if !w.machines[0].showsHalt() {
+			w.failf("no status tells of the halt")
+		}
+	})
+}
