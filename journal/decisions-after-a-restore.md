@@ -8,7 +8,7 @@
 
 **Fix.** A group that starts from a copy, and has no two original disks, records when. That halts its decisions until `home resume`, and older IDs then get `BADID`. The group keeps its values, and its deciders go on from their last batch, since a copy is a state that a crash could have left.
 
-An independent test of the fix, by a model, found that status hid this halt until a decision was asked for. So a planned retirement could move every home to such a region, with no word. Status now always shows it, and the commands that move homes name any home that is halted.
+An independent test of the fix, by a model, found that status hid this halt until a decision was asked for. So a planned retirement could move every home to such a region, with no word. Status now always shows it. A planned retirement refuses to move homes into a halt that status shows (`TestRetirementMovesNoHomeIntoAHalt`), and the commands that move homes name any home that is halted.
 
 **Not chosen:** to count it as a loss. That would end sessions, and could hide the values of a cluster that had only been moved.
 

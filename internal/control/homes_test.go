@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 func (m *member) homeOf(key string) topology.Home {
@@ -78,5 +79,16 @@ func TestAMoveBuildsOnOneThatAnEarlierRaftGroupMayHaveMade(t *testing.T) {
 		rest := others[3]
 		c.must(rest.admin().SetHome(c.Context(), "cart:", "c"))
 		c.expect("waits for b", rest.homeOf("cart:1").Since[others[0].state().Index], uint64(2))
+	})
+}
+
+func TestRetirementMovesNoHomeIntoAHalt(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		heir := c.launch(3, "a", "b")[3]
+		c.locked(func() { heir.halted = []keyspace.Shard{0} })
+		c.refused(heir.admin().RetireRegion(c.Context(), "a"), "home resume")
+		c.expect("the rule", heir.homeOf("seat"), topology.Home{})
+		c.locked(func() { heir.halted = nil })
+		c.must(heir.admin().RetireRegion(c.Context(), "a"))
 	})
 }

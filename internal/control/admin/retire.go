@@ -143,11 +143,33 @@ func (a *Admin) vacate(ctx context.Context, s *control.State) error {
 	if err != nil || !m.Decides(s.Index) {
 		return err
 	}
+	change := topology.HomeChange{Do: topology.VacateRegion, Region: s.Index}
+	if err := a.checkHeirs(ctx, m, change); err != nil {
+		return err
+	}
 	a.say(`%s: moving its homes to other regions; see "waypoint home list"`, s.Name)
-	if _, err = a.changeHomes(ctx, topology.HomeChange{Do: topology.VacateRegion, Region: s.Index}); err != nil {
+	if _, err = a.changeHomes(ctx, change); err != nil {
 		return err
 	}
 	return a.sayHalts(ctx)
+}
+
+// checkHeirs refuses to give a region's homes to one whose status shows a halt.
+func (a *Admin) checkHeirs(ctx context.Context, m *topology.Map, vacate topology.HomeChange) error {
+	next, err := m.Scopes.ProposeHomes(vacate, m)
+	if err != nil {
+		return control.RefusedError(err.Error())
+	}
+	others, err := a.surveyOthers(ctx, m.Regions[vacate.Region].Name)
+	for _, r := range others {
+		inherits := slices.ContainsFunc(m.Scopes.LatestHomes().Rules(m), func(rule topology.Home) bool {
+			return rule.Region == vacate.Region && next.LatestHomes().Of(rule.Set, rule.Prefix, m).Region == r.Index
+		})
+		if err == nil && inherits && r.any(func(node *control.Report) bool { return len(node.Vitals.Scopes.Halted) > 0 }) {
+			return control.RefusedError(fmt.Sprintf("its homes would move to %q, whose decisions are halted; once the longest hold has ended, run `waypoint home resume` first", r.Name))
+		}
+	}
+	return err
 }
 
 // checkPlanned is control.CheckRetirement for a region that runs. A scope that is being
