@@ -7,7 +7,8 @@ from typing import Any
 import pytest
 from conftest import Cluster
 
-from waypoint import Client, WaypointError
+from waypoint import MESSAGE_HEADER, Client, MessageId, WaypointError
+from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
 
@@ -47,3 +48,8 @@ def test_outage_of_an_unused_cluster_stops_no_message(cluster: Cluster, monkeypa
     ):
         monkeypatch.setattr(unused._commands, "stamp", refuse)
         used.message_headers()
+
+
+@pytest.mark.xfail(reason='"none" has no time, so it voids every stamp beside it')
+def test_message_keeps_its_stamp_beside_one_that_an_earlier_message_lacked(fake: Fake) -> None:
+    MessageId([(MESSAGE_HEADER, "none"), *fake.client.message_headers().items()], step=0)
