@@ -23,8 +23,8 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 	out, err := waypoint(t, "import", "--dir", cluster.Dir(), fileOf(t,
 		`{"key":"sold","type":"string","value":"1000"}`, `{"key":"seen","kind":"written","value":"7"}`, `{"key":"seat","type":"string","value":"ada"}`,
 		`{"key":"tags","value":"y"}`, `{"key":"same","type":"string","value":"ada"}`, `{"key":"fare","kind":"written","value":"399"}`,
-		`{"key":"code","kind":"written","value":"4711"}`, `{"key":"tax","kind":"written","value":"35"}`,
-		`{"key":"joined","kind":"loaded","value":"newer"}`, `{"key":"joined","kind":"written","value":"older"}`, `{"exported":10}`))
+		`{"key":"code","kind":"written","value":"4711"}`, `{"key":"tax","kind":"written","value":"35"}`, `{"key":"tax","value":"25"}`,
+		`{"key":"joined","kind":"loaded","value":"newer"}`, `{"key":"joined","kind":"written","value":"older"}`, `{"exported":11}`))
 	for key, lost := range map[string]bool{
 		"tax": true, "joined": false, "sold": true, "seen": true, "seat": true, "tags": true, "same": false, "fare": false, "code": false,
 	} {

@@ -49,7 +49,9 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row) err
 			row := rowOf[ours.Key]
 			switch same := ours.Kind != Ended && ours.Type == row.Type && bytes.Equal(ours.Value, row.Value); {
 			case ours.Kind == Loaded && row.Kind != Written && row.Kind != Decided:
-				c.filled = append(c.filled, keyspace.Hash([]byte(row.Key)))
+				if same {
+					c.filled = append(c.filled, keyspace.Hash([]byte(row.Key)))
+				}
 			case same || c.expired(row):
 			case ours.Kind == Loaded:
 				c.loaded = append(c.loaded, row.Key)
