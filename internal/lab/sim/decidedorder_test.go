@@ -427,3 +427,18 @@ func TestDecisionsThatOnlyAPeerHasAnsweredShowInPlainReads(t *testing.T) {
 		}
 	})
 }
+
+func TestDecisionsLieAboveAFillFromThePurgeLine(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, graceOf(second), func(w *world) {
+		var held *gateway.Op
+		w.runFor(4 * second)
+		w.across(func(home, far *machine) {
+			held = w.insist(home, w.seatDecision("SET", "held", "NX"))
+			miss := w.insist(far, gateway.Op{Keys: [][]byte{seat}, Load: new(wire.LoadOptions)})
+			w.insist(far, gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("row"), Ticket: miss.Results[0].Ticket})
+		})
+		if got := w.insist(w.regions[1][0], sentAfter(gateway.Op{Keys: [][]byte{seat}}, held)).Results[0].Value; string(got) != "held" {
+			w.failf("the holder read %q", got)
+		}
+	})
+}

@@ -31,7 +31,7 @@ var mutants = []mutant{
 	{"receiptsFirst", turn, logsAll, "defer " + logsAll},
 	{"noOverlay", cell, "own != nil &&", "false &&"},
 
-	{"answerAlone", batch, "if c.writes {\n\t\tb.Receipts", "if changed {\n\t\tb.Receipts"},
+	{"answerAlone", batch, "if c.writes {\n\t\tkept", "if changed {\n\t\tkept"},
 	{"shortReceipts", decider, "d.Env.Now-d.Env.Tuning.Grace,", "d.Env.Now-d.Env.Tuning.Grace/8,"},
 	{"noAgeLimit", batch, "max(b.Time-d.Env.Tuning.Grace, title.firstID)", "title.firstID"},
 	{"answerInsecure", replica, "if s.exposure.secure(shown) {", "if true {"},
@@ -59,7 +59,7 @@ var mutants = []mutant{
 	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String &&", "case found.Type == table.Types &&"},
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
 	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
-	{"noTombstone", batch, "(changed || cell.unsure)", "changed"},
+	{"noTombstone", batch, "if changed || cell.unsure {", "if changed {"},
 	{"deleteNothing", batch, "!changed && deleted", "false"},
 	{"noPurgeHold", replica, "stable = min(stable, last.Since)", ""},
 
