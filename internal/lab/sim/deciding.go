@@ -315,7 +315,8 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began stamp.Time) {
 	lossy := w.doomed != 0 || w.lostRegion != 0
 	switch err := op.Err; {
-	case errors.Is(err, gateway.ErrBadID) && op.Kind != gateway.Decide && op.ID.Time < w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat: // it may be older than a decision
+	case errors.Is(err, gateway.ErrBadID) && op.Kind != gateway.Decide && op.ID.Time != 0 && !op.FixedVersion &&
+		op.ID.Time < w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat: // it may be older than a decision
 	case errors.Is(err, gateway.ErrStale) && op.FixedVersion:
 	case w.scenario == Outage && len(w.nodes) == 1 && w.undisturbed(&call{m: m, start: began}):
 		w.failf("refused: %s of %s at %v: %v", e.what, op.Keys, m, err)
