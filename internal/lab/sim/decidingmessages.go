@@ -20,12 +20,15 @@ func (c *caller) sendMixed(k *mixedKey) {
 		c.beginBlind(k, e)
 		k.notes[len(k.notes)-1].stamp, k.notes[len(k.notes)-1].region = sent.Stamp.Time, elsewhere
 		for range 1 + w.IntN(2) {
-			w.count("messages that write decided keys")
 			m := pick(w.dice, w.machines...)
 			if w.gentle() {
 				m = pick(w.dice, w.regions[c.at.region]...)
 			}
-			w.sendErrand(e, m, w.spread(100, 200*ms), func(*gateway.Op) {})
+			w.sendErrand(e, m, w.spread(100, 200*ms), func(op *gateway.Op) {
+				if op.Err == nil {
+					w.count("messages that write decided keys")
+				}
+			})
 		}
 	})
 }
