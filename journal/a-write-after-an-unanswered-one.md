@@ -10,7 +10,7 @@
 
 An independent model then found two flaws in that fix. Each write added a token of its own, so a thousand in parallel made a header of 27 KB; now each takes the last one's place. And Node.js compared every key with those of every write under way, which stalled the process; it now looks them up.
 
-It also showed that a Node.js write which still waits for a stream's sync has no version to pass. The session's later writes, its `fetch` and its `messageHeaders` now wait until such a write has left. A response, or a token that is exported in another way, cannot wait, so there the order is still open.
+It also showed that a Node.js write which still waits for a stream's sync has no version to pass. The session's later writes, its `fetch` and its `messageHeaders` now wait until such a write has left, which takes up to its timeout while the stream's region is cut off. A response, or a token that is exported in another way, cannot wait, so there the order is still open.
 
 **Options not taken.** To break ties by the ID's time in the server helps only within one client. A mark would cost a trip to the region, and end the session's fallbacks. A new kind of part in the token would be refused by services with an earlier client.
 
