@@ -35,7 +35,7 @@
 
 The others were compared on paper. A key that clients set all the time never agrees at one moment, so a new blind write between two looks counts as agreement: it has replaced whatever the import left.
 
-At first a key differed if it stood still for 10 ms in two rounds. An independent model testing this fix then failed every import beside plain `SET`s from another region, which take longer to come. Now a key that has changed since the last round must stand still for a second. One that has not is judged at once, so many real differences cost no more time.
+At first a key differed if it stood still for 10 ms in two rounds. An independent model testing this fix then failed every import beside plain `SET`s from another region, which take longer to come. The next try spared only the keys that had changed since the last round, and failed beside flags that were set and deleted. Now a suspect must stand still for a second. Only among over 4,096 is an unchanged one judged at once, so that many real differences cost no more time.
 
 The first run of the random test found a string that took no fill, because a conditional `EXPIRE` had made it a decided hint; see [a-row-that-a-decision-touched](a-row-that-a-decision-touched.md).
 

@@ -127,3 +127,22 @@ func TestAMigrationSucceedsBesideSetsThatAreAlwaysOnTheirWay(t *testing.T) {
 		t.Errorf("after %d looks, the import gave %v:\n%s", looks, err, out)
 	}
 }
+
+// The flag is on its way at both looks of the first round, and again at the first two of the next.
+func TestAMigrationSucceedsBesideAFlagThatComesAndGoes(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 1)
+	b.change(0, "SET flag off")
+	b.changeOld("SET flag on")
+	looks := 0
+	out, err := b.migrate(func(asked string) {
+		if strings.Contains(asked, "\nGET\r") {
+			if looks++; looks == 4 {
+				b.do(b.regions[0], "SET flag on")
+			}
+		}
+	})
+	if err != nil {
+		t.Errorf("after %d looks, the import gave %v:\n%s", looks, err, out)
+	}
+}

@@ -24,11 +24,12 @@ type pair struct {
 	copied, skipped bool
 	// mended says that it has been stored again.
 	mended bool
-	// changes counts the looks of this round at which it did not stand still, and changedAt is the last.
-	changes   int
-	changedAt time.Time
-	// lastRound, unless zero, is the fingerprint that it had then.
+	// changes counts the looks of this round at which it did not stand still. ChangedAt is the last, and stood counts those since.
+	changes, stood int
+	changedAt      time.Time
+	// lastRound, unless zero, is the fingerprint that it had then. InCrowd says that very many keys were suspects.
 	lastRound uint64
+	inCrowd   bool
 }
 
 // fingerprint covers both values, and our deadline. The source's differs a little at each look.

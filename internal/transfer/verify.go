@@ -30,6 +30,8 @@ const (
 	lookPause, roundPause = 10 * time.Millisecond, time.Second
 	// maxLooks bounds the looks at a key that keeps changing, in each round. The last of maxRounds mends nothing.
 	maxLooks, maxRounds = 50, 8
+	// stillLooks are spread over the time for which a suspect must stand still. The lanes can wait for a crowd of them at once.
+	stillLooks, crowd = 12, lanes * batchRows
 )
 
 // difference is how a key came out of a round.
@@ -50,15 +52,15 @@ type suspicion struct {
 	print uint64
 }
 
-// settle looks at some pairs until each agrees or stands still, and notes the suspects. One that has
-// changed since the last round is in use, so it must stand still for as long as a write may take to come.
+// settle looks at some pairs until each agrees or stands still, and notes the suspects. One that was
+// a suspect before must stand still for as long as a write may take to come, unless it is one of a crowd that has not changed.
 func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends bool) error {
 	for first := true; len(pairs) > 0; first = false {
 		before := make([]pair, len(pairs))
 		for i, p := range pairs {
 			before[i] = *p
 		}
-		asked, pause := time.Now(), roundPause/4
+		asked, pause := time.Now(), roundPause/stillLooks
 		if err := m.look(ctx, r, pairs); err != nil {
 			return err
 		}
@@ -67,15 +69,16 @@ func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends 
 			leftOut := m.source.leftOut.has(p.key)
 			mendable := mends && !leftOut && p.mendable(m.plan.Overwrite)
 			still := !first && !mendable && alike(p.ours, before[i].ours) && alike(p.theirs, before[i].theirs)
-			if !still {
-				p.changes, p.changedAt, pause = p.changes+1, time.Now(), lookPause
+			if p.stood++; !still {
+				p.changes, p.changedAt, p.stood, pause = p.changes+1, time.Now(), 0, lookPause
 			}
+			waited := p.stood >= stillLooks && asked.Sub(p.changedAt) > roundPause
 			switch {
 			case !leftOut && p.agrees(m.now()), !first && p.wasSetSince(&before[i]):
 				if p.mended {
 					m.suspect(p, unproved)
 				}
-			case p.changes == maxLooks, still && (p.lastRound == 0 || p.lastRound == p.fingerprint() || asked.Sub(p.changedAt) > roundPause):
+			case p.changes == maxLooks, still && (p.lastRound == 0 || p.inCrowd && p.lastRound == p.fingerprint() || waited):
 				m.suspect(p, m.differenceOf(p))
 			case !first && mendable:
 				if err := m.mend(ctx, r, p); err != nil {
@@ -127,7 +130,7 @@ func (m *migration) verify(ctx context.Context, v *verdict) error {
 			pairs := make([]*pair, len(keys))
 			for i, row := range keys {
 				_, copied := slices.BinarySearch(m.copied, keyspace.Hash([]byte(row.Key)))
-				pairs[i] = &pair{key: row.Key, copied: copied, lastRound: last[row.Key].print}
+				pairs[i] = &pair{key: row.Key, copied: copied, lastRound: last[row.Key].print, inCrowd: len(last) > crowd}
 			}
 			return m.settle(ctx, r, pairs, round < maxRounds)
 		}
