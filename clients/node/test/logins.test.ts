@@ -14,7 +14,7 @@ const HOUR = 3_600_000;
 interface Data {
   user?: string;
   cart?: string;
-  cookie: { expires: unknown };
+  cookie: { expires: unknown; maxAge: number };
   save(done: () => void): void;
   destroy(done: () => void): void;
   regenerate(done: () => void): void;
@@ -60,6 +60,17 @@ test("a session that its handler saves lasts as long as the renewed cookie", asy
   await visit("/save");
   client.advance(0.75 * HOUR);
   assert.equal(await visit("/me"), "ada 12A");
+});
+
+test("a login whose maxAge is raised past 30 days lasts that long", { todo: "its live key is never written again" }, async (t) => {
+  const DAY = 24 * HOUR;
+  const { client, visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * DAY)) });
+  await visit("/login");
+  await visit("/remember");
+  client.advance(29 * DAY);
+  const before = await visit("/me");
+  client.advance(2 * DAY);
+  assert.deepEqual([before, await visit("/me")], ["ada 12A", "ada 12A"]);
 });
 
 for (const saves of [false, true]) {

@@ -7,7 +7,7 @@ from celery import Celery, chain, chord
 from celery.contrib.testing.worker import start_worker
 
 import waypoint.celery
-from waypoint import Session, WaypointError
+from waypoint import MessageId, Session, WaypointError
 from waypoint.testing import Fake
 
 cache = Fake().client
@@ -42,6 +42,14 @@ def write_and_retry(task: Any, key: str) -> bool:
         cache.set(key, "v")
         raise task.retry(countdown=0)
     return cache.get(key) == b"v"
+
+
+@app.task(bind=True)
+def count_and_retry(task: Any, key: str) -> int:
+    count = cache.incr(key, write_id=MessageId(task.request.headers, step=0))
+    if task.request.retries == 0:
+        raise task.retry(countdown=0)  # as it would if the reply had been lost
+    return count
 
 
 @app.task(bind=True)
@@ -189,3 +197,10 @@ def test_subtask_with_its_parents_headers_has_a_stamp_of_its_own() -> None:
     with Session():
         parents, subtask = outcome(forward.delay())
     assert outcome(app.AsyncResult(subtask))[1] != parents
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retry is a new message, with a new stamp")
+@pytest.mark.usefixtures("fake")
+def test_retry_makes_no_decision_twice() -> None:
+    with Session():
+        assert outcome(count_and_retry.delay("counted")) == 1
