@@ -43,9 +43,10 @@ An independent model then tested the fix on real processes, and found these. Eac
 
 - Additions to a counter refused old IDs too. So a client that retried a delete, or was 140 ms from its servers, could never delete a busy counter. Such changes now have a date of their own.
 - `DELIFEQ`, and an `INCR` of a key that had been deleted, passed for commands that undo nothing.
-- A delete of an absent key got no date.
 - A message's delete lost, by a hash, to the decision of its own step. A decision now comes first in its step.
 - A result's tombstone that had moved to disk was not found, since the disk is searched by version.
+
+It also found that a delete of an absent key got no date, so an earlier message's write could follow it. Dating such deletes was tried, and a second independent model showed the price. A `GETDEL` that polled for a worker's answer erased that answer, and refused every retry of its `WP.SET`. So that was undone: a decision that changes nothing beats no write. `TestDecisionsThatPollForAMessagesWriteGetIt` keeps it so.
 
 ## Cost
 

@@ -16,6 +16,8 @@
 
 **Cost.** New sessions wait for such a shard until its group is back, or its loss is accepted. Reads take the slower way through the replica meanwhile. No format changes.
 
+**A bug of the first fix**, found by an independent model testing it. A group that was recovered empty lacks all of a region that was retired long before, so it refused every new session until the operator accepted that loss too. It has nothing from before its own loss to drop, and now serves. `TestOnlyAGroupThatHasValuesToDropExpectsARetiredRegionsLoss` shows that.
+
 **Not covered.** By reading, a replica that is cut off from both its peers may serve for a second without having had the bar. And a restore's loss that hides values only later, when a dependent turns up, gives no such warning.
 
 **Tests.** `sim/unheardloss_test.go`.

@@ -31,3 +31,12 @@ In 42072947 a scope's two regions were parted, and one was then lost. An outside
 ## A write that overtakes its past
 
 In 42084648 a session went from C to B by way of A in 9 ms, while C's writes took 110 ms. A write waits longer than a read only if its past has reached its node. A node with no replica cannot see that, and refused after 88 ms. A retry works. No fix was tried. `TestASessionThatOvertakesItsWritesIsNotRefused` is expected to fail.
+
+## A sweep of a19eb0d5
+
+6,000 schedules from seed 91000000 were run in each of four ways: plain, with scopes, with decisions, and with both. Two failed.
+
+- **91004670, with both: "diverged".** One region evicted the key, on nodes that evict and were short of memory. That miss is allowed. The oracle allows it only after one of its own floods, and was not changed.
+- **91002998, with scopes: a wrong error.** A node that was cut off had an old table of scopes, and told an atomic write with `ERR` that its keys were in different scopes. It should have said `TRYAGAIN`. No fix was tried, and it has no story yet.
+
+Seed 88500509 with decisions failed at f11cfbd8. Two messages crossed one hold, and the hold was erased.

@@ -328,13 +328,26 @@ func TestDecisionsThatDeleteOutlastAMessage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3}, adjust, func(w *world) {
 				m := w.machines[0]
+				w.expectReply(m, w.seatDecision("SET", "job"), "OK")
+				w.runFor(10 * ms)
 				message := w.stampAt(m)
-				w.expectReply(m, sentAfter(w.seatDecision("GETDEL"), message), "")
+				w.expectReply(m, sentAfter(w.seatDecision("GETDEL"), message), "job")
 				w.runFor(3 * second)
 				w.expectError(w.attempt(m, asStep(blindWrites["a set"], message, 0)), gateway.ErrStale)
 			})
 		})
 	}
+}
+
+func TestDecisionsThatPollForAMessagesWriteGetIt(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			message := w.stampAt(home)
+			w.expectReply(home, sentAfter(w.seatDecision("GETDEL"), message), "")
+			w.insist(far, asStep(w.seatOp(gateway.Set, []byte("answer")), message, 0))
+		})
+		w.expectSeat("answer")
+	})
 }
 
 func TestDecisionsThatAmendAValueRefuseNoRetry(t *testing.T) {

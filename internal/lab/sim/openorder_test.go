@@ -61,6 +61,16 @@ func TestAMessageLosesToADecisionThatFoundWhatItWanted(t *testing.T) {
 	})
 }
 
+func TestAMessageLosesToADecidedDeleteOfAnAbsentKey(t *testing.T) {
+	expectFailure(t, "a delete with no date", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		message := w.stampAt(m)
+		w.expectReply(m, sentAfter(w.seatDecision("DEL"), message), "0")
+		w.attempt(m, asStep(blindWrites["a set"], message, 0))
+		w.expectSeat("")
+	})
+}
+
 func TestAWriteThatTheNetworkDelayedLeavesALaterIncrement(t *testing.T) {
 	expectFailure(t, "a delayed write with an ID", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
 		m, delayed := w.machines[0], w.seatOp(gateway.Del, nil)

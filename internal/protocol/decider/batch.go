@@ -131,12 +131,11 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 
 // run adds a call to the batch, unless there is no room for its result.
 func (d *Decider) run(c *call, cell *cell, b *batch) {
-	next, changed, deleted := cell.state, false, false
+	next, changed := cell.state, false
 	if c.reply = c.reply[:0]; c.Watch == nil || d.holds(c.Watch, cell, b) {
 		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
 		b.work += d.Commands.Work() + d.Commands.Preparing()
-		deleted = d.Commands.Deleted()
-		cell.unsure = cell.unsure || !changed && deleted // a fill may be on its way
+		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way
 	}
 	if b.full && c.writes && (!changed || !frees(&cell.state, &next)) { // even a receipt takes room
 		d.refuse(c, wire.Full)
@@ -154,10 +153,8 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 	if changed || cell.unsure {
 		b.addResult(cell)
 	}
-	if changed || deleted {
-		d.redate(cell, &next, c, b)
-	}
 	if changed {
+		d.redate(cell, &next, c, b)
 		b.bytes += len(next.Value) - len(cell.state.Value)
 		cell.become(next)
 	}

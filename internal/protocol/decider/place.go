@@ -39,7 +39,7 @@ func (c *call) date(b *batch) stamp.Version {
 	return stamp.Version{Time: max(b.Time, c.now+aboveToken), Rand: c.name.Rand}
 }
 
-// redate notes that a call has written a cell, and left it in a state. A delete counts even if it found nothing.
+// redate notes that a call has changed a cell to a state. One that changes nothing gets no date, and so beats no write.
 func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
 	last := &cell.dates.Made
 	switch {

@@ -22,7 +22,7 @@ func (g *Gate) readsBeforeLoss(req *wire.Request) bool {
 func (g *Gate) expectedLoss() stamp.Time {
 	at := stamp.Never
 	for r := range topology.RegionsIn(g.view.Sealed) {
-		if final := g.view.Final[r]; g.regions.Has(r) && g.watermark[r] < final {
+		if final := g.view.Final[r]; g.regions.Has(r) && g.watermark[r] < final && !g.beganEmptyAfter(r, final) {
 			at = min(at, final+nodeview.MaxLead)
 		}
 	}
@@ -30,6 +30,11 @@ func (g *Gate) expectedLoss() stamp.Time {
 		at = min(at, g.Bar)
 	}
 	return at
+}
+
+// beganEmptyAfter reports whether the group has lost all of a region's writes since that ended, and so has none to drop.
+func (g *Gate) beganEmptyAfter(r stamp.Region, final stamp.Time) bool {
+	return g.watermark[r] == 0 && g.latest[g.home].At > final
 }
 
 // awaitsFounder reports whether the group that asked for the bar has yet to be heard again.
