@@ -10,6 +10,6 @@
 
 **Cost.** A miss takes a trip to the key's home, and the value is never evicted.
 
-**What is left.** A callable's result is still a fill, since it may be a row that is deleted while it is read. Racing results that differ leave a miss.
+**What is left.** A callable's result is still a fill, since it may be a row that is deleted while it is read. Racing results that differ leave a miss. `test_racing_callables_leave_one_of_their_results` shows it, and is expected to fail.
 
 **Test.** `test_racing_constants_leave_the_first_in_both_regions`.

@@ -16,6 +16,6 @@ It also showed that a Node.js write which still waits for a stream's sync has no
 
 **Cost.** None for a write that is answered, but for an entry for each key in Node.js. The Node.js and Python clients now know where a token has its time and its era.
 
-**What is left.** A session whose first call to a cluster is the unanswered write has no token to move. The client cannot make one, since a wrong era would bring a needless `LOST`. That write's version is its ID, so a later write by the same client wins, and one by another client wins unless its clock is behind by more than the time between them.
+**What is left.** A session whose first call to a cluster is the unanswered write has no token to move. The client cannot make one, since a wrong era would bring a needless `LOST`. That write's version is its ID, so a later write by the same client wins, and one by another client wins unless its clock is behind by more than the time between them. `test_write_beats_an_unanswered_first_call_through_a_slower_clock` shows it, and is expected to fail.
 
 **Tests.** The conformance story "a write beats the session's earlier one that had no answer", `order.test.ts` and `test_order.py`.

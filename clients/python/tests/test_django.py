@@ -358,6 +358,24 @@ def test_racing_constants_leave_the_first_in_both_regions(cluster: Cluster) -> N
                 assert [*given, caches["default"].get(key)] == ["default"] * 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="racing fills that differ cancel each other")
+def test_racing_callables_leave_one_of_their_results(cluster: Cluster) -> None:
+    def overtaken() -> str:
+        with Session():
+            caches["west"].get_or_set(key, lambda: "west", None)
+            caches["default"].client.sync()
+        return "east"
+
+    key, regions = "racing callables", {"default": cluster.addrs, "west": [cluster.west]}
+    patient = {"BACKEND": BACKEND, "OPTIONS": {"timeout": 60, "fallback_after": 60}}
+    with override_settings(CACHES={name: {**patient, "LOCATION": addrs} for name, addrs in regions.items()}):
+        with Session():
+            caches["default"].get_or_set(key, overtaken, None)
+        with Session():
+            caches["default"].client.sync()
+            assert caches["default"].get(key) in ("east", "west")
+
+
 @pytest.mark.parametrize("loads", [False, True])
 def test_logout_ends_a_session_that_its_region_does_not_see(
     cache: Any, loads: bool, monkeypatch: pytest.MonkeyPatch

@@ -1,10 +1,11 @@
 import asyncio
 from contextlib import suppress
+from typing import Any
 
 import pytest
 from conftest import Cluster
 
-from waypoint import AsyncClient, Session
+from waypoint import AsyncClient, Client, Session
 from waypoint._clock import Clock
 
 
@@ -38,3 +39,26 @@ def test_cancelled_writes_add_one_token_in_all(cluster: Cluster, session: Sessio
 
     asyncio.run(run())
     assert session._count() <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new session has no token whose time could move")
+@pytest.mark.usefixtures("session")
+def test_write_beats_an_unanswered_first_call_through_a_slower_clock(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def lose_reply(words: Any, write: Any, patience: Any) -> None:
+        await run(words, write, patience)
+        dated.append(write.id_micros / 1e6)
+        raise TimeoutError
+
+    key, dated = "unanswered first call", list[float]()
+    with Client(cluster.addrs, timeout=60) as first, Client(cluster.addrs, timeout=60) as second:
+        run = first._commands.run
+        monkeypatch.setattr(first._commands, "run", lose_reply)
+        with pytest.raises(TimeoutError):
+            first.set(key, "given up")
+        with monkeypatch.context() as patch:
+            patch.setattr(Clock, "now", lambda _: dated[0] - 1)  # it stands still, so no pause lets it catch up
+            second.set(key, "acknowledged")
+        second.sync()
+        assert second.get(key) == b"acknowledged"
