@@ -2,6 +2,7 @@ package server
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/observe"
@@ -60,5 +61,27 @@ func TestNoWriteOvertakesAReadThatRedisPyWillSendAgain(t *testing.T) {
 		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-TIMEOUT a read of the key ahead") {
 			t.Errorf("a write behind it gave %s", got)
 		}
+	}
+}
+
+func TestNoWriteOvertakesALargeReadThatIsRefusedHalfWay(t *testing.T) {
+	r, group := startBare(t, 100), hosttest.Start(t, false)
+	h, stopPeers := group.Hosts[0], sync.OnceFunc(func() { _, _ = group.Stop[1](), group.Stop[2]() })
+	r.Attach(&altered{h, func(op *gateway.Op) {
+		if op.Kind == gateway.Get && op.Transfer > 0 {
+			stopPeers()
+		}
+	}}, observe.New(observe.Source{Status: h.Status, Map: h.Map, Links: h.Links}))
+	c := r.dial()
+	hosttest.Eventually(t, "the value is set", func() bool {
+		return resptest.Text(c.Do("SET", "job", strings.Repeat("v", 2*smallBytes))) == "+OK"
+	})
+	c.Expect("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	c.Send("GETRANGE job 0 -1\r\nDEL job\r\n")
+	if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-TRYAGAIN ") && !strings.HasPrefix(got, "-CLUSTERDOWN ") {
+		t.Fatalf("the read gave %.80s", got)
+	}
+	if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-TIMEOUT a read of the key ahead") {
+		t.Errorf("the write behind it gave %s", got)
 	}
 }

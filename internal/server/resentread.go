@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -29,10 +30,24 @@ func (k *refusedReads) note(r *request) {
 	unanswered := r.Unanswered()
 	for i, key := range r.Keys {
 		if !slices.Contains(unanswered, true) || unanswered[i] {
-			word, bit := refusedBit(key)
-			k[word] |= bit
+			k.add(key)
 		}
 	}
+}
+
+func (k *refusedReads) add(key []byte) {
+	word, bit := refusedBit(key)
+	k[word] |= bit
+}
+
+// largeReadFailure is plainFailure for a read that has failed as it came back for its large values.
+func (c *plainSession) largeReadFailure(r *request, err error) error {
+	if c.library == heedsClusterDown && errors.Is(err, gateway.ErrTryAgain) {
+		for _, key := range r.Keys {
+			c.refusedReads.add(key)
+		}
+	}
+	return c.plainFailure(err)
 }
 
 // precede reports whether a request may write one of the keys.
