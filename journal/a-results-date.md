@@ -48,6 +48,8 @@ An independent model then tested the fix on real processes, and found these. Eac
 
 It also found that a delete of an absent key got no date, so an earlier message's write could follow it. Dating such deletes was tried, and a second independent model showed the price. A `GETDEL` that polled for a worker's answer erased that answer, and refused every retry of its `WP.SET`. So that was undone: a decision that changes nothing beats no write. `TestDecisionsThatPollForAMessagesWriteGetIt` keeps it so.
 
+That model also found that a write counted as delayed by a pause only in the 100 ms after it. One at the end of a long backlog erased increments. It now also counts if its connection's input dates from before the pause, as for a plain write. `TestDecisionsOutlastAWriteAtTheEndOfAPausedNodesBacklog` shows that. A write that waits in a paused replica is not covered.
+
 ## Cost
 
 - 18 to 66 bytes for each decided key. Results of earlier releases have no date, and count as made at their version.

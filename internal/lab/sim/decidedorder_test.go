@@ -350,6 +350,22 @@ func TestDecisionsThatPollForAMessagesWriteGetIt(t *testing.T) {
 	})
 }
 
+func TestDecisionsOutlastAWriteAtTheEndOfAPausedNodesBacklog(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		paused, late := w.outsider(), w.seatOp(gateway.Del, nil)
+		late.Pauses = paused.node.Pauses()
+		w.pauseFor(paused, 500*ms)
+		w.runFor(200 * ms)
+		w.expectReply(w.deciders()[0], w.seatDecision("INCR"), "1")
+		w.runFor(second)
+		late.Done = func(*gateway.Op) {}
+		paused.enter()
+		paused.node.Submit(&late)
+		paused.leave()
+		w.expectSeat("1")
+	})
+}
+
 func TestDecisionsThatAmendAValueRefuseNoRetry(t *testing.T) {
 	for name, calls := range map[string][2][]string{"a counter": {{"GET"}, {"INCR"}}, "a hash": {{"HSET", "a", "1"}, {"HSET", "b", "1"}}} {
 		t.Run(name, func(t *testing.T) {

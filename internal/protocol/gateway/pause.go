@@ -47,9 +47,10 @@ func (p *pauses) before(at stamp.Time) stamp.Time {
 }
 
 // overtook reports whether op is a write that a pause has made unsafe.
-func (p *pauses) overtook(op *Op) bool {
-	return op.Pauses != 0 && op.Pauses != p.count+1 && op.lacksID()
-}
+func (p *pauses) overtook(op *Op) bool { return p.since(op) && op.lacksID() }
+
+// since reports whether the node has stood still since op may have left its client.
+func (p *pauses) since(op *Op) bool { return op.Pauses != 0 && op.Pauses != p.count+1 }
 
 func (op *Op) lacksID() bool { return op.is(writes) && !op.is(ticketed) && op.ID == stamp.Version{} }
 
