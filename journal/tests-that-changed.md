@@ -327,7 +327,7 @@ The mean alone passed a factor of eight in four cuts. A count of doubled cuts wa
 
 ## After an audit of CI
 
-A model read CI at 2ca5181a for tests that fail without a flaw, or pass with one. Another made the changes below, and gave each a deliberate flaw. **No second model has checked them yet.** No fault test's limit, workload or seed has changed, but for the twelve cuts.
+A model read CI at 2ca5181a for tests that fail without a flaw, or pass with one. Another made the changes below, and gave each a deliberate flaw. A third then [found four stories weaker](#an-independent-check-of-the-changes-since-2ca5181a) than before. They were mended, and **it has not checked those mends.** No fault test's limit, workload or seed has changed, but for the twelve cuts.
 
 ### Tests that failed without a flaw
 
@@ -337,6 +337,7 @@ A model read CI at 2ca5181a for tests that fail without a flaw, or pass with one
 | Its ratio | `TestSessionsThatCrossACutDelayNoLocalOnes` requires the factor of two [in virtual time](a-ratio-of-two-tails.md#in-virtual-time). | See there. |
 | `TestOneReadCannotFillMemory` | Its set-up writes have IDs, and a read that gets `CLUSTERDOWN` goes again. Every `GET` must in the end give the whole value; all could be refused before. | Not tried. |
 | `TestSlowHandlerHoldsTheSenderBack` | It runs over pipes on synctest's clock. The handler blocks for 30 s, and the session must outlast that. The old one also blocked new connections; we could not make it fail. | The sender ignores its credit. |
+| `TestANodeOutlivesItsTerminalAndTheReaderOfItsLogs` | Its node once died of the signal, 0.14 s into the test. We infer that a stranger's process had the port, so it also waits for a file in its directory. | Not tried. |
 | `TestABatchForADeadGroupIsRefusedWithoutTheNode` | Its set-up stuck in 10 of 10 runs at once. Each batch followed the last one's refusal, and so was the next trial. A second connection now sends during a trial, and 80 of 80 pass. Its assertions are the same. | Not tried. |
 
 ### Conformance stories
@@ -346,12 +347,12 @@ No story is told twice. The 47 that were passed 376 of 376 times under `scripts/
 | story | now | the flaw that fails it |
 | --- | --- | --- |
 | Those of rows | Their clients reach servers through relays that send a command again after `TRYAGAIN`, so a stall causes no fallback. Any fallback that a story did not cause fails it. | Not tried. |
-| `loadIsShared`, `pageIsShared`, `slowLoader` | A relay keeps the lease for its first holder. There must be one load, where three passed. The server itself must make a caller wait, and renewals must come within a term. The page has 8 keys, where it had 50: those queued in the relay for over 5 s, and failed 2 of 7 runs in Python's threads. | No lease is asked for. The server gives one to all. Renewals are 600 ms apart. A slow load's TTL is not stretched. |
+| `loadIsShared`, `pageIsShared`, `slowLoader` | A relay keeps the lease for its first holder. There must be one load, where three passed, besides those of callers that fell back. Under half may: Python's threads did in 1 of about 30 runs, when the relay was silent to others. `TestALeaseLastsForAsLongAsItIsRenewed` checks the server's part in virtual time, and fails if it ignores `RENEW`. The server itself must make a caller wait, and renewals must come within a term. A first relay took one command at a time from all connections, and a page's calls then fell back in 2 of 7 runs in Python's threads. | No lease is asked for. The server gives one to all. Renewals are 600 ms apart. A slow load's TTL is not stretched. |
 | `slowClock`, `slowLink`, `verySlowLoader`, `mergeBeforeAFallback`, `racingDecisions` | Their assertions are errors again. | The first two: a slow reading is trusted; copies have no ration, and large values no patience. |
-| `refusalBesideACopy` | One try, where it had twenty. `TRYAGAIN` passes only after the client's 500 ms. | The client does not wait. |
+| `refusalBesideACopy` | One try, where it had twenty. `TRYAGAIN` passes only after the client's 500 ms, and if the first copy's answer took over 250. | The client does not wait, or drops that answer. |
 | `lateAnswer` | It counts the copies of the first 400 ms, which a stall can only lower. | Copies do not back off. |
 | `turnedAwayTwice`, `refusals` | They count the tries on one connection, since a stall's copies take others. A final refusal may have one. | A third try. `OOM` is retried. |
-| `callGoesAbroad` | Half of the reads may go abroad, as before, but of 24 in 2.4 s. Each of the local session's rounds follows a crossing. | Any session follows a trail. Reads keep to it for 10 s. |
+| `callGoesAbroad` | Half of a local session's reads may go abroad, as before, but of 24 in 2.4 s, each pair after a crossing. From a second after its crossing, the other session is compared with new ones. | Any session follows a trail. Reads keep to it for 2 s. |
 
 A relay also passes `+WAITED` on with the reply that follows it. It had taken that line for the reply.
 
@@ -378,13 +379,71 @@ A relay also passes `+WAITED` on with the reply that follows it. It had taken th
 
 | test | what it lets pass |
 | --- | --- |
-| Three scripts of `test/known` | Their verdicts are times, so they run only with `TIMED=1`. The flood's does not show its bug here: a read took 8 to 21 ms, on one core or six. |
+| Three scripts of `test/known` | Their verdicts are times, so they run only with `TIMED=1`, and CI would not notice if they broke. The flood's does not show its bug here: a read took 8 to 21 ms, on one core or six. |
 | The stories of rows | They never run with the default of 300 ms before a fallback, nor with a real map of the region. |
-| The crowds among them | A server whose leases end early, unless it never makes a caller wait. `TestLoadsOnRealServers` still tries again with a new key. |
+| The crowds among them | A needless fallback by under half of the callers. `TestLoadsOnRealServers` still tries again with a new key. |
 | `slowServer`, `syncBeforeARow`, `wantReadsAt`, and the fault tests of short stalls | They still repeat a step until it goes right. |
 | `TestARefusedAtomicWriteHarmsNoOtherGroup` | New sessions may miss for 60 s. |
 | `TestRegionRestoredFromBackup`, torn | It heals first, since the group waits for that. So its young session no longer reads behind the cut. |
 | The canary | It shares the load's process. A silent write is never judged, nor are the reads of a long link's backlog. |
 | The witness | It does not judge refused decisions, since its record lacks the moves of a home. |
 | The simulator | `mayLoseUnnoticed` excuses every shard, 2% of histories may go unjudged, and no fixed seed has both scopes and decisions. |
+| `turnedAwayTwice`, `refusals` | Retries on other connections go uncounted. |
+| The steady relays | They hide a server's needless `TRYAGAIN` from the stories of rows. |
+| The simulator's `awaitsRollCall` | One refusal may last until 5 s after a healing, where it had 1 s. |
+| Its `mayNeedLostShard` | It excuses `LOST` for any atomic write of the run, and not only an open one. |
 | The other rows of [Still weaker](#still-weaker) | They are unchanged. |
+
+## An independent check of the changes since 2ca5181a
+
+An independent model, which wrote none of them, read every change to an existing test, oracle, rig or CI script from 2ca5181a to 6d372654. Where it had a doubt, it laid a flaw over the code. Each flaw was run once, and those of clients only in Go. It did not review new test files, but for the successors named here.
+
+### Weaker
+
+| test | change | verdict |
+| --- | --- | --- |
+| `refusalBesideACopy` | One try, and `TRYAGAIN` passes after 500 ms. | **Weaker.** Flaw: the client drops the first copy's answer, and gives up after 500 ms. The old story fails; the new one and `./client` pass. **Mended since**, and that flaw fails it. |
+| `callGoesAbroad` | Half of 24 reads in 2.4 s may go abroad. | **Weaker.** Flaw: reads keep to a detour for 2 s, in place of 1. The old story fails; the new one and `./client` pass. **Mended since**, and that flaw fails it. |
+| `slowLoader`, `loadIsShared`, `pageIsShared` | A relay keeps the lease, and one load is required. | Stricter on clients, **weaker** on servers. Flaw: a replica ignores `RENEW`. The old `slowLoader` fails and the new passes, but the simulator catches it. Flaw: the parser of `RENEW` names the wrong loader. The two slow stories, `internal/server` and `test/goclient` all pass. **`TestALeaseLastsForAsLongAsItIsRenewed` was added since**, and fails for the first; the second was not tried. The crowds now bear some fallbacks. |
+| `pageIsShared` | 8 keys, where it had 50. | **Weaker, and needlessly.** With the mended relay, 50 keys passed 120 of 120 times under the race detector, in Go and both Pythons. **It has 50 again.** |
+| `judgeRefusedErrand`, `BADID` | Allowed for a write with an old ID. | **Was weaker, and is mended** in 54f7555d: it also held for calls with no ID. Flaw: `BADID` for a quarter of the plain writes of mixed keys. It failed at seed 280 before, passed 1,500 seeds with the change, and fails at seed 38 with the mend. The rest follows a documented change, but asks for no decision. Flaw: any result refuses an old ID. 250 schedules pass; `TestDecisionsThatAmendAValueRefuseNoRetry` fails. |
+| `judgeRefusedErrand`, `STALE` | Allowed for any message's write. | New calls, loosely judged. Flaw: all such writes of mixed keys get `STALE`. 250 schedules passed. Since a19eb0d5 one must succeed (by reading), but no refusal needs a cause. |
+| `awaitsRollCall` | One refusal may last until 5 s after healing, where it had 1 s. | **Weaker, narrowly, with a reason**; by reading. It takes a session that used a lost region, and one text. The 4 s come on top of the 1 s. A verdict is still required. |
+| `mayNeedLostShard` | `LOST` for a key whose atomic write has its record on a lost shard. | Follows a documented loss, but is **wider than its reason**; by reading. It holds for any atomic write of the run, and not only an open one. |
+| `TestSessionsThatCrossACutSpareLocalOnes` and its successor; `TestAFlawInSomeCutsIsToldFromNoise` is gone | The ratio is in virtual time. Real processes have 100 ms, and values are checked. | Stricter on waits, by reading. **Blind to processor time**, as its journal says. Flaw: each refusal spins for 200,000 rounds. Both pass; `TestCallsThatWaitInVainDelayNoOthers` fails, and passes without it. |
+| The three timed scripts of `test/known` | Skipped without `TIMED=1`. | **Weaker:** CI no longer notices if they cannot run. Run by hand, the streams' showed its bug (203 ms), and the flood's did not (9 ms). So no test shows that bug. The third was not run. |
+| The stories of rows (`patiently`) | Told once, through relays that resend after `TRYAGAIN`. | Stricter on clients. **Weaker** on a server's needless refusals, which the relay hides. By reading. |
+| `turnedAwayTwice` | Counts the tries on one connection. | Slightly **weaker:** retries on other connections go uncounted. By reading. |
+
+### The rest
+
+| test | change | verdict |
+| --- | --- | --- |
+| `Linearize` | A change of TTL may apply to what decisions made of its value. Messages are ordered. | Follows a documented change. Three flaws fail it: a change applies to any result (seed 356), or past a decision's own deadline (356); no crossing is mended (116). Stories catch each too. |
+| `uncovered` | A miss covers its token's cut. | As strict for this flaw: every later fill takes a twin's change of TTL. It fails at seed 147, before and after. |
+| `writeBlind`, `judgeMixed`, `sendErrand`, `TestSchedulesWithDecisions` | More writes are certain, ordered or dated. Messages must occur. | Stricter, by reading. |
+| `resumeDecisions`, `cmd/mutants` | Follow the code; seven new mutants. | As strict, by reading. The mutants were not run. |
+| `TestAMarkOfARetiredRegionIsLostOnlyIfThatIsGone`, `TestDecisionsOfATTLLeaveARowARow` | A planned retirement gives the value. `Written` replaces `Found`. | Follow documented changes, by reading. |
+| The witness: shoppers' reads, and the excuse for a first read of a scope that is cut off | Newly judged. | Stricter, by reading. The excuse is the one that ordinary far reads have. A shopper with any past is taken to have been everywhere, so a cut excuses most of its refusals. |
+| The witness: stalls, lost marks, `requireRightAnswers`, `one-machine.sh`, doctored records | Less is excused, and more required. | Stricter, by reading. |
+| The witness's workload | 3% of steps go from leases to seats amid writes. | As strict, by reading. |
+| `test/known`'s runner | Each script must fail, and its control pass. | Stricter, by reading. |
+| `far_read_just_before_a_cut.py` | Up to ten cuts. Only one text counts as a refusal. The control rests 2 s, and cuts once. | Stricter than a script that could not fail, by reading. The control has a tenth of the tries, and overlooks other errors. |
+| `restore_needs_more_memory.py` | Deleted. | Follows a fix, by reading. Its successor was not read. |
+| `served`, `converges`, `beside`, `outlastInTime`, `awaitSeen` | A stall excuses less, and waits are timed. | Stricter, by reading. |
+| `TestFillLosesToWritesThatItsMissDidNotSee`, `TestLargeReadsAreAnswered`, `TestLargeRepliesAreCountedBeforeTheyAreBuilt`, `TestThousandsConnectToANewProcess`, `TestHealingAfterEveryKeyWasOverwritten`, `TestABusyNodeDoesNotTakeItselfForPaused` | More is judged. | Stricter, by reading. |
+| The three long tests of known issues in `test/faults` | Two are held to their limits, and one must show its bug. | Stricter, by reading. |
+| `stolenShare` | One running probe. | As strict, by reading. |
+| `.ci/run`, `.ci/checks`, `scripts/test` | A new order; `test/membership` in two parts. | As strict, by reading: no check or package is dropped. |
+| `test/report` | An unlisted skip fails. | Stricter, by reading. |
+| Stories that lost `despiteStalls`; `racingDecisions`, `slowClock`, `slowLink`, `verySlowLoader`, `mergeBeforeAFallback`, `refusals`; `want` | Told once, and their assertions are errors. | Stricter, by reading. |
+| `lateAnswer`, `deleteBehindACut`, `pageOfRows`, `impatientCaller`, the relay's `WAITED` | Copies of 400 ms are counted; one read bypasses the steady relay; fallbacks are counted at the end; moved. | As strict, by reading. |
+| `TestOneReadCannotFillMemory` | Refused reads go again, and all must be answered. | Stricter on its subject, by reading. It now bears `CLUSTERDOWN` from a healthy node. |
+| `TestSlowHandlerHoldsTheSenderBack`, `TestABatchForADeadGroupIsRefusedWithoutTheNode`, `startSource` | Virtual time; other set-ups. | As strict, by reading. |
+| `TestTransportJoinsAStoredIncomingHeader`, `test_message_still_carries_the_token_if_nothing_can_stamp_it`, the endless lines of Node.js and Python | New exact answers; 3 MiB. | Follow deliberate changes, by reading. |
+| `mvcc/hint_test.go`, `server/dump_test.go`, `importrows_test.go`, `transferdecided_test.go`, `migrateraces_test.go` | New exact answers. | Follow deliberate changes, by reading. |
+| `transfer_test.go`, `restoreraces_test.go`, `membership/homes_test.go`, `TestAMinuteOfFillsStaysBelowTheNextWrite`, `TestEveryPartOfAHistoryIsStored`, `TestBadHomesAreRefused`, `runaways`, Node.js's logins | Cases added. | Stricter, by reading. |
+| `TestRestartChecksTheBinaryAndSettings` | Another text for a changed zone, and one more case. | As strict, by reading. It no longer reaches `checkIdentity`'s test of the zone. |
+| `test/upgrade` | Four archives, with rules for their hints. | As strict for the old archives, by reading. |
+| `homes_test.go` of `topology` and `wire`, `decider/group_test.go`, `jsonrows/dispute_test.go`, `control/cluster_test.go` | Ported. | As strict, by reading. |
+| Every other changed file of tests | Only new tests. | Stricter, by reading. |

@@ -42,11 +42,12 @@ func refusalsAfterACopy(s *stage) {
 
 // The first copy is slow, and the second is refused before it is answered.
 func refusalBesideACopy(s *stage) {
-	// After so long a client stops waiting for the first, as it may have to if the machine stalls.
-	const copyPatience = 500 * time.Millisecond
+	// A client waits 500 ms for the first. So it may give up only if a stall has made that answer late.
+	const late = 250 * time.Millisecond
 	for refusesFirst, want := range map[bool]string{false: "ok", true: "!NOPERM"} {
 		var copies atomic.Int32
-		var first atomic.Bool
+		var first, inTime atomic.Bool
+		var began atomic.Pointer[time.Time]
 		refused := make(chan struct{}, 64)
 		cache := s.listen(&relay{server: s.steadyEast[0], admit: func(words []string) bool {
 			if words[0] == "WP.SET" && copies.Add(1) == 1 {
@@ -59,15 +60,22 @@ func refusalBesideACopy(s *stage) {
 			}
 			return true
 		}, meddle: func(words []string, pass func() []byte) []byte {
-			if words[0] != "WP.SET" || first.Swap(false) && !refusesFirst {
+			if words[0] != "WP.SET" {
 				return pass()
+			}
+			if first.Swap(false) {
+				defer func() { inTime.Store(time.Since(*began.Load()) < late) }()
+				if !refusesFirst {
+					return pass()
+				}
 			}
 			refused <- struct{}{}
 			return resp.AppendError(nil, "NOPERM as the story has it")
 		}})
-		began := time.Now()
+		s.want("nil", cache, s.get("warm-up"))
+		began.Store(new(time.Now()))
 		_, got, _ := s.post("/run", []string{"new"}, encode(cache, s.set("k", "v")))
-		if took := time.Since(began); got != want && (got != "!TRYAGAIN" || took < copyPatience) {
+		if took := time.Since(*began.Load()); got != want && (got != "!TRYAGAIN" || took < 2*late || inTime.Load()) {
 			s.Errorf("got %q after %v, want %q", got, took, want)
 		}
 	}

@@ -88,29 +88,43 @@ func callGoesAbroad(s *stage) {
 	// A write in the west would leave no region with the session's whole past.
 	s.want("ok ok 455,12A", cache, s.set("fare", "455"), s.set("seat", "12A"), s.mget("fare", "seat"))
 	crossed := s.token
-	// A stall rightly sends reads abroad for a while, so they are spread over some seconds.
-	staysHome := func(who, token string, before func()) {
-		const rounds, reads = 12, 2
+	wentAbroad := func(token string) int32 {
 		abroad.Store(0)
-		for range rounds {
-			time.Sleep(200 * time.Millisecond)
-			before()
-			s.token = token
-			s.want("nil nil", cache, slices.Repeat([]step{s.get("local")}, reads)...)
-		}
-		if n := abroad.Load(); n > rounds*reads/2 {
-			s.Errorf("%d of %d reads of %s went to another region", n, rounds*reads, who)
-		}
+		s.token = token
+		s.want("nil nil", cache, s.get("local"), s.get("local"))
+		return abroad.Load()
 	}
-	staysHome("a local session", "new", func() {
+	// A stall rightly sends reads abroad for a while, so they are spread over some seconds.
+	const rounds = 12
+	var strayed int32
+	for range rounds {
+		time.Sleep(200 * time.Millisecond)
 		s.token = crossed
 		s.want("455", cache, s.get("fare"))
-	})
+		strayed += wentAbroad("new")
+	}
+	if strayed > rounds {
+		s.Errorf("%d of %d reads of a local session went to another region", strayed, 2*rounds)
+	}
+
+	s.token = "new"
+	s.want("ok", s.east, s.set("tax", "30"))
+	s.want("30", cache, s.get("tax"))
+	detourEnds, crossed := time.After(time.Second), s.token
 	s.cluster.Fault("heal")
-	s.token = crossed
-	s.want("455", s.west, s.get("fare"))
-	time.Sleep(time.Second) // for so long its reads keep to the detour
-	staysHome("the session that crossed", crossed, func() {})
+	s.want("30", s.west, s.get("tax"))
+	<-detourEnds
+	// A stall would send a new session's reads abroad too.
+	strayed = 0
+	for range rounds {
+		if before, own, after := wentAbroad("new"), wentAbroad(crossed), wentAbroad("new"); own > 0 && before+after == 0 {
+			strayed++
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	if strayed > rounds/3 {
+		s.Errorf("in %d of %d rounds, only the session that crossed read in another region", strayed, rounds)
+	}
 }
 
 // The client starts while both servers of its own region are down, and a far one answers.

@@ -4,6 +4,7 @@ package conformance
 
 import (
 	"bytes"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,19 +67,23 @@ func (l *keptLease) load() {
 	}
 }
 
-// crowd makes one read in many sessions at once, which must share one load.
+// crowd makes one read in many sessions at once, which must share one load. But while others' calls
+// find the relay silent, a new one rightly falls back at once, however patient its client is.
 func (l *keptLease) crowd(result string, read step) {
+	const crowd = 20
 	l.want("nil", l.cache, l.get("warm-up"))
 	var callers sync.WaitGroup
-	for range 20 {
+	for range crowd {
 		callers.Go(func() {
 			if _, got, _ := l.post("/run", []string{token.New}, l.encode(l.cache, read)); got != result {
 				l.Errorf("got %.300q, want %.300q", got, result)
 			}
 		})
 	}
-	if callers.Wait(); l.loads.Load() != 1 {
-		l.Errorf("there were %d loads", l.loads.Load())
+	callers.Wait()
+	_, fallbacks, _ := l.post("/run", []string{token.New}, l.encode(l.cache, step{Op: "fallbacks"}))
+	if loads := int(l.loads.Load()); loads > 1+testutil.Must(strconv.Atoi(fallbacks)) || loads > crowd/2 {
+		l.Errorf("there were %d loads, and %s fallbacks", loads, fallbacks)
 	}
 }
 

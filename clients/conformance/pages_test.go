@@ -93,7 +93,7 @@ func pageFallsBack(s *stage) {
 
 func pageIsShared(s *stage) {
 	var keys []string
-	for i := range 8 { // a relay passes a connection's commands one at a time, and twenty callers read each key
+	for i := range 50 {
 		keys = append(keys, strconv.Itoa(i))
 	}
 	lease := s.keepLease()
