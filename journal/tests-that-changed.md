@@ -389,6 +389,7 @@ A relay also passes `+WAITED` on with the reply that follows it. It had taken th
 | The witness | It does not judge refused decisions, since its record lacks the moves of a home. |
 | The simulator | `mayLoseUnnoticed` excuses every shard, 2% of histories may go unjudged, and no fixed seed has both scopes and decisions. |
 | `turnedAwayTwice`, `refusals` | Retries on other connections go uncounted. |
+| `TestNoFileSystemIsBelievedAfterItWasMountedAgain`, `TestAStreamOfAClientWhoseRegionWasRetiredCoversALaterWrite` | They may skip in CI, if their set-up misses. |
 | The steady relays | They hide a server's needless `TRYAGAIN` from the stories of rows. |
 | The simulator's `awaitsRollCall` | One refusal may last until 5 s after a healing, where it had 1 s. |
 | Its `mayNeedLostShard` | It excuses `LOST` for any atomic write of the run, and not only an open one. |
