@@ -448,3 +448,12 @@ An independent model, which wrote none of them, read every change to an existing
 | `test/upgrade` | Four archives, with rules for their hints. | As strict for the old archives, by reading. |
 | `homes_test.go` of `topology` and `wire`, `decider/group_test.go`, `jsonrows/dispute_test.go`, `control/cluster_test.go` | Ported. | As strict, by reading. |
 | Every other changed file of tests | Only new tests. | Stricter, by reading. |
+
+## After that check
+
+No second model has read these.
+
+| test | change |
+| --- | --- |
+| `TestDecisionsThatDeleteOutlastAMessage` | Its `GETDEL` now takes a value. It had required that an empty one beat a message, which [erased workers' answers](a-results-date.md). That case is now the expected failure `TestAMessageLosesToADecidedDeleteOfAnAbsentKey`. |
+| `TestSchedulesWithDecisions` | It counts only the messages' writes that are acknowledged, which is stricter. |
