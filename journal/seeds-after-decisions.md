@@ -14,11 +14,11 @@
 
 ## The oracle's three
 
-With these changes, each seed passes at 2ca5181a.
+With these changes, each seed passes at 2ca5181a. Only the first was kept. An independent check found that the other two also excused other answers, so such schedules can still fail.
 
 - **77004545.** A change of TTL holds for a fill's [twin](a-ttl-change-beside-a-fill.md), which is a fill whose miss did not see the first. The oracle took a miss to have seen everything up to its session's latest write. But a token lists such a write so that reads need not wait for its time. The oracle now goes by the token's cut, except for fills in the session's own past.
-- **77002867.** A read met the mark of an open atomic write, whose commit record was on a shard that had given up its values. The session might have depended on that record, so `LOST` was right. The oracle now allows it for keys of such writes, and for no others.
-- **77008922.** A token named a restart that only a lost region knew of. It gets `TRYAGAIN` until every node has spoken, and then `LOST`. All nodes had just restarted, and the oracle gave them a second. That one refusal, of a session that had used the lost region, now has the 4 s that the same roll has after a restore.
+- **77002867.** A read met the mark of an open atomic write, whose commit record was on a shard that had given up its values. The session might have depended on that record, so `LOST` was right. The change allowed it for keys of any atomic write with its record there.
+- **77008922.** A token named a restart that only a lost region knew of. It gets `TRYAGAIN` until every node has spoken, and then `LOST`. All nodes had just restarted, and the oracle gave them a second. The change gave that refusal the 4 s more that the same roll has after a restore.
 
 ## A floor that stepped over a gap
 

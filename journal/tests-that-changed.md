@@ -379,7 +379,7 @@ A relay also passes `+WAITED` on with the reply that follows it. It had taken th
 
 | test | what it lets pass |
 | --- | --- |
-| Three scripts of `test/known` | Their verdicts are times, so they run only with `TIMED=1`, and CI would not notice if they broke. The flood's does not show its bug here: a read took 8 to 21 ms, on one core or six. |
+| Three scripts of `test/known` | Their verdicts are times, so without `TIMED=1` either will do, as at 2ca5181a. The flood's does not show its bug here: a read took 8 to 21 ms, on one core or six. |
 | The stories of rows | They never run with the default of 300 ms before a fallback, nor with a real map of the region. |
 | The crowds among them | A needless fallback by under half of the callers. `TestLoadsOnRealServers` still tries again with a new key. |
 | `slowServer`, `syncBeforeARow`, `wantReadsAt`, and the fault tests of short stalls | They still repeat a step until it goes right. |
@@ -391,8 +391,6 @@ A relay also passes `+WAITED` on with the reply that follows it. It had taken th
 | `turnedAwayTwice`, `refusals` | Retries on other connections go uncounted. |
 | `TestNoFileSystemIsBelievedAfterItWasMountedAgain`, `TestAStreamOfAClientWhoseRegionWasRetiredCoversALaterWrite` | They may skip in CI, if their set-up misses. |
 | The steady relays | They hide a server's needless `TRYAGAIN` from the stories of rows. |
-| The simulator's `awaitsRollCall` | One refusal may last until 5 s after a healing, where it had 1 s. |
-| Its `mayNeedLostShard` | It excuses `LOST` for any atomic write of the run, and not only an open one. |
 | The other rows of [Still weaker](#still-weaker) | They are unchanged. |
 
 ## An independent check of the changes since 2ca5181a
@@ -457,3 +455,5 @@ No second model has read these.
 | --- | --- |
 | `TestDecisionsThatDeleteOutlastAMessage` | Its `GETDEL` now takes a value. It had required that an empty one beat a message, which [erased workers' answers](a-results-date.md). That case is now the expected failure `TestAMessageLosesToADecidedDeleteOfAnAbsentKey`. |
 | `TestSchedulesWithDecisions` | It counts only the messages' writes that are acknowledged, which is stricter. |
+| `awaitsRollCall`, `mayNeedLostShard` | Both are taken out again, since each excused more than the old oracle. |
+| The three timed scripts of `test/known` | CI runs them again, and requires a verdict. |

@@ -5,7 +5,7 @@
 // fixed, a test in the ordinary suite takes the place of its script.
 //
 // Scripts run side by side, perhaps on a busy machine. One whose verdict depends on the machine's
-// speed calls wp.timed first, and runs only when asked for:
+// speed calls wp.timed first. It must come to a verdict, but that is judged only when asked for:
 //
 //	TIMED=1 go test -v ./test/known -parallel 1
 package known
@@ -53,7 +53,7 @@ func TestKnownBugs(t *testing.T) {
 				t.Skip("runs with TIMED=1")
 			case status != right && status != wrong, !bytes.Contains(out, []byte("expected: ")):
 				t.Errorf("the script gave no verdict: %v\n%s", err, out)
-			case status != want:
+			case status != want && !bytes.Contains(out, []byte("either verdict will do")):
 				t.Errorf("%s:\n%s", otherwise, out)
 			default:
 				t.Logf("%s", out)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -225,17 +224,3 @@ func (m *machine) awaitsSeal() bool {
 // mayBeCutShort reports whether a session that has used these regions may be past a
 // lost region's final time. One that never went there never is.
 func (w *world) mayBeCutShort(visited uint8) bool { return visited&w.lostRegion != 0 }
-
-// mayNeedLostShard reports whether a key's shard may have given up its values, or one that
-// keeps the commit record of an atomic write of that key.
-func (w *world) mayNeedLostShard(key int) bool {
-	return w.mayLoseScope(key) || slices.ContainsFunc(w.writes, func(wr *write) bool {
-		return wr.Key == key && wr.together != nil && w.mayLoseScope(w.besideRecord(wr).Key)
-	})
-}
-
-// awaitsRollCall reports whether a session that used a lost region was refused for a restart
-// that only that region knew of. It gets LOST once every node has spoken.
-func (w *world) awaitsRollCall(c *call) bool {
-	return w.mayBeCutShort(c.session.visited) && strings.Contains(c.op.Err.Error(), "a history that this server has not heard of")
-}
