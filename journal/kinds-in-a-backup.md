@@ -34,8 +34,6 @@ An independent model testing this fix found two mistakes in it. The new tool too
 
 **Cost.** A restore reads each row once more, and keeps 8 B for each loaded row. `WP.EXPORT` has three new words, which an earlier `waypoint export` refuses, and files have a new field. An earlier file lacks the kind, so its `Set`s still become rows. Its decided strings that begin with a group's generation become hints.
 
-**What is left.** Outside a key's home, the read may come before a racing decision does. A load that found no row, or that raced the import's own write, leaves a key that looks deleted, and is not reported; see `test/known/scripts/absence_ahead_of_its_row.py`.
-
-A load that misses the key in a region which the value has yet to reach lands above it, and then cancels both; see `load_erases_a_restored_value.py` there. That took 359 of 20,000 values beside such loads, as racing fills always did. A version above those fills would also lie above a racing decision, and undo it, so that was not built.
+[Three races with clients](a-restore-beside-loads.md) were left by this fix, and mended later.
 
 **Tests.** `TestEveryKindOfRecordOutlastsEveryCarrier`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` and the other tests in `restoreraces_test.go`.

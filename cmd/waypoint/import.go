@@ -55,7 +55,11 @@ func (c *importCmd) Run(ctx context.Context) error {
 		input = file
 	}
 	restore := func(loader *transfer.Loader, ctx context.Context, rows iter.Seq2[transfer.Row, error]) error {
-		return loader.Restore(ctx, rows, printDiffering)
+		m, _, err := c.layout(ctx)
+		if err != nil {
+			return err
+		}
+		return loader.Restore(ctx, m, rows, printDiffering)
 	}
 	return c.loadRows(ctx, jsonrows.ReadExport(input), 0, restore, "import into a new cluster")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
@@ -33,6 +34,46 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 		}
 	}
 	c.Expect("MGET sold fare code", "*[$1 $455 _]")
+}
+
+func TestARestoreNamesTheValuesWhoseLoadsFoundNoRow(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	c, client := resptest.Dial(t, cluster.Node("us-east-1").Addr), caller{t: t, token: "new"}
+	for key, options := range map[string][]string{"flag": nil, "sold": nil, "cached": {"PX", "600000"}, "row": nil} {
+		ticket := string(client.call(c, "WP.LOAD", key, "TOKEN")[1].Text)
+		client.call(c, append([]string{"WP.FILL", key, "", "TOKEN", ticket, "ABSENT"}, options...)...)
+	}
+	cluster.AwaitVisible(t, client.token)
+	out, err := waypoint(t, "import", "--dir", cluster.Dir(), fileOf(t,
+		`{"key":"flag","kind":"written","value":"on"}`, `{"key":"sold","type":"string","value":"1000"}`,
+		`{"key":"cached","kind":"written","value":"on"}`, `{"key":"row","kind":"loaded","value":"gone"}`, `{"exported":4}`))
+	for key, lost := range map[string]bool{"flag": true, "sold": true, "cached": true, "row": false} {
+		if err == nil || strings.Contains(out, `differs: "`+key) != lost {
+			t.Errorf("%s is lost: %v; the import gave %v:\n%s", key, lost, err, out)
+		}
+	}
+	wantOutput(t, `"exported":0`, "export", "--dir", cluster.Dir())
+}
+
+func TestARestoreNamesARowThatADecisionInAnotherRegionMissed(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	east, west := resptest.Dial(t, cluster.Node("us-east-1").Addr), resptest.Dial(t, cluster.Node("us-west-1").Addr)
+	client, file := caller{t: t, token: "new"}, fileOf(t, `{"key":"sold","value":"1000"}`, `{"key":"fare","value":"399"}`, `{"exported":2}`)
+	client.do(east, "INCR other")
+	cluster.Fault("cut us-west")
+	client.do(east, "INCR sold")
+	var importer sync.WaitGroup
+	defer importer.Wait()
+	importer.Go(func() {
+		out, err := waypoint(t, "import", "--dir", cluster.Dir(), "--region", "us-west", file)
+		if err == nil || !strings.Contains(out, `differs: "sold"`) || strings.Contains(out, `differs: "fare"`) {
+			t.Errorf("the import gave %v:\n%s", err, out)
+		}
+	})
+	testutil.Eventually(t, "the row is stored", func() bool { return resptest.Text(west.Do("GET", "sold")) == "$1000" })
+	cluster.Fault("heal")
 }
 
 func TestARowThatHasExpiredHidesTheRowsThatItBeats(t *testing.T) {

@@ -84,6 +84,8 @@ func appendKind(dst []byte, r *gateway.Result) []byte {
 		return resp.AppendBulk(dst, "loaded")
 	case decided:
 		return resp.AppendBulk(dst, "ended")
+	case r.Sought:
+		return resp.AppendBulk(dst, "sought")
 	}
 	return resp.AppendInt(dst, 0)
 }

@@ -49,7 +49,9 @@ func (m *migration) look(ctx context.Context, r *region, pairs []*pair) error {
 	}
 	err := r.dump(ctx, keys, func(rows []Row) error {
 		for i := range rows {
-			pairOf[rows[i].Key].ours = &rows[i]
+			if rows[i].Kind != Sought {
+				pairOf[rows[i].Key].ours = &rows[i]
+			}
 		}
 		return nil
 	})
@@ -67,7 +69,7 @@ func (m *migration) look(ctx context.Context, r *region, pairs []*pair) error {
 	return err
 }
 
-func (row *Row) hasValue() bool { return row != nil && row.Kind != Ended }
+func (row *Row) hasValue() bool { return row != nil && row.Kind != Ended && row.Kind != Sought }
 
 // agrees reports whether both have the same type, value and deadline. A value that is about to expire may have gone from one.
 func (p *pair) agrees(now time.Time) bool {

@@ -9,7 +9,6 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
-	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // A decided row cannot be a fill, so no ticket makes it lose to the writes that it does not reflect. WATCH does.
@@ -27,13 +26,9 @@ func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	session := token.New
-	if r.wrote.Cluster != 0 {
-		session = r.wrote.String()
-	}
 	var commands [][]string
 	for _, row := range rows {
-		commands = append(commands, append([]string{"WP.DO", row.Key, session, "ID", "*", "PUT"}, l.putCommand(row)[2:]...))
+		commands = append(commands, append([]string{"WP.DO", row.Key, r.session(), "ID", "*", "PUT"}, l.putCommand(row)[2:]...))
 	}
 	replies, err := r.doAll(ctx, commands)
 	for i, reply := range replies {

@@ -14,7 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
-// dump reads those of some keys that have a value, or have Ended.
+// dump reads those of some keys that have a value, have Ended or were Sought.
 func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 	if len(keys) == 0 {
 		return nil
@@ -42,7 +42,7 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 		if err := row.takeKind(fields[len(keys)+i]); err != nil {
 			return err
 		}
-		if row.Kind == Ended {
+		if !row.hasValue() {
 			page = append(page, row)
 		}
 		if row.Value, err = fields[2*len(keys)+i].AsBytes(); valkey.IsValkeyNil(err) {
@@ -80,6 +80,8 @@ func (row *Row) takeKind(kind valkey.ValkeyMessage) error {
 		row.Kind = Written
 	case string(name) == "ended":
 		row.Kind = Ended
+	case string(name) == "sought":
+		row.Kind = Sought
 	default:
 		return errors.Join(fmt.Errorf("the kind %q is unknown; use the cluster's release of this program", name), err)
 	}

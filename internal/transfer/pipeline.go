@@ -9,6 +9,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // doAll is do for commands that are sent together, and may be sent again. STALE or WRONGTYPE is left in its reply.
@@ -67,4 +68,12 @@ func (r *region) writeAll(ctx context.Context, commands [][]string) ([]valkey.Va
 		}
 	}
 	return replies[:len(commands)], nil
+}
+
+// session returns a token that covers what writeAll has written.
+func (r *region) session() string {
+	if r.wrote.Cluster == 0 {
+		return token.New
+	}
+	return r.wrote.String()
 }

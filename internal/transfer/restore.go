@@ -8,13 +8,14 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Restore is Import for a backup. A command such as INCR that comes ahead of its key's row starts from nothing,
 // and a load takes the database's row for a value. So Restore fails if either has come first, and tells name of each such key.
-func (l *Loader) Restore(ctx context.Context, rows iter.Seq2[Row, error], name func(key string)) error {
-	c := &restoreCheck{Loader: l}
+func (l *Loader) Restore(ctx context.Context, m *topology.Map, rows iter.Seq2[Row, error], name func(key string)) error {
+	c := &restoreCheck{Loader: l, cluster: m}
 	err := (&importer{Loader: l, check: c.readBack}).run(ctx, rows)
 	lost := c.lost()
 	for _, key := range lost {
@@ -31,7 +32,8 @@ func (l *Loader) Restore(ctx context.Context, rows iter.Seq2[Row, error], name f
 // Its fields are guarded by the Loader's mu.
 type restoreCheck struct {
 	*Loader
-	// decided has the keys that a decision reached first, and loaded those that have a fill in place of a value.
+	cluster *topology.Map
+	// decided has the keys that a decision reached first, and loaded those that a load did, where the backup has a value.
 	decided, loaded []string
 	// filled has the hashes of the keys whose fills may be the restore's own, from a newer backup.
 	filled []uint64
@@ -42,18 +44,22 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row) err
 	for i, row := range rows {
 		keys[i], rowOf[row.Key] = row.Key, row
 	}
+	if err := c.hearHomes(ctx, r, keys); err != nil {
+		return err
+	}
 	return r.dump(ctx, keys, func(page []Row) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, ours := range page {
 			row := rowOf[ours.Key]
-			switch same := ours.Kind != Ended && ours.Type == row.Type && bytes.Equal(ours.Value, row.Value); {
-			case ours.Kind == Loaded && row.Kind != Written && row.Kind != Decided:
-				if same {
+			byLoad := ours.Kind == Loaded || ours.Kind == Sought
+			switch same := ours.hasValue() && ours.Type == row.Type && bytes.Equal(ours.Value, row.Value); {
+			case byLoad && row.Kind != Written && row.Kind != Decided:
+				if same || c.expired(row) {
 					c.filled = append(c.filled, keyspace.Hash([]byte(row.Key)))
 				}
 			case same || c.expired(row):
-			case ours.Kind == Loaded:
+			case byLoad:
 				c.loaded = append(c.loaded, row.Key)
 			case ours.Kind.ofDecision():
 				c.decided = append(c.decided, row.Key)
@@ -61,6 +67,33 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row) err
 		}
 		return nil
 	})
+}
+
+// hearHomes has r's reads reflect every decision that missed the row of one of the keys. It reads each in its
+// home, unless that is r, with a token that covers the row. So any later decision builds on that.
+func (c *restoreCheck) hearHomes(ctx context.Context, r *region, keys []string) error {
+	var reads [][]string
+	for _, key := range keys {
+		if c.cluster.Scopes.HomeOf([]byte(key), c.cluster).Region != r.opts.Number {
+			reads = append(reads, []string{"WP.DO", key, r.session(), "ID", "*", "EXISTS"})
+		}
+	}
+	replies, err := r.doAll(ctx, reads)
+	if err != nil {
+		return fmt.Errorf("each row is checked in its key's home: %w", err)
+	}
+	for i := range replies {
+		results, err := replies[i].ToArray()
+		if err != nil || len(results) == 0 {
+			return errors.Join(errors.New("the reply to WP.DO is malformed"), err)
+		}
+		seen, err := tokenIn(results[0], nil)
+		if err != nil {
+			return err
+		}
+		r.opts.Start.Merge(&seen)
+	}
+	return nil
 }
 
 func (c *restoreCheck) lost() []string {

@@ -83,7 +83,7 @@ func (l *listing) step(ctx context.Context, shards shardRange, match string, giv
 	}
 	for keys := range slices.Chunk(slices.DeleteFunc(page.Elements, needless), dumpKeys) {
 		err := l.dump(ctx, keys, func(rows []Row) error {
-			rows = slices.DeleteFunc(rows, func(row Row) bool { return row.Kind == Ended })
+			rows = slices.DeleteFunc(rows, func(row Row) bool { return !row.hasValue() })
 			for i := range rows {
 				given[rows[i].Key] = end
 			}

@@ -90,7 +90,7 @@ func withRevision(words []string, row *Row) []string {
 
 // store sends fills or writes, and counts those that are not stale as cached.
 func (r *region) store(ctx context.Context, commands [][]string) (done Totals, err error) {
-	replies, err := r.doAll(ctx, commands)
+	replies, err := r.writeAll(ctx, commands)
 	for i := range replies {
 		if stale(replies[i].Error()) {
 			done.Skipped++

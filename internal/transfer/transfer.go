@@ -38,6 +38,8 @@ const (
 	Decided
 	// Ended stands for a key whose decided value has gone. It has no value, and is never exported.
 	Ended
+	// Sought stands for a key that a load has left with no value. It too is never exported.
+	Sought
 )
 
 // ofDecision reports whether a decision has left the key as it is.

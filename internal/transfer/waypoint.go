@@ -71,7 +71,7 @@ type Region struct {
 	client.Options
 	Cluster uint32
 	Number  stamp.Region
-	// Start is the token that an export's reads must reflect, as ExportStart gives it.
+	// Start is a token that its reads must reflect, as ExportStart gives it for an export.
 	Start token.Token
 	// Uneven are the nodes that may have values which their peers lack. An export reads each
 	// of them, and fails if one does.

@@ -129,6 +129,7 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	} else if k.Value.Written = k.Value.Found && wire.IsWritten(key, &k.Record); k.Value.Written && rd.req.Read.OnlyRows {
 		k.Value = wire.Value{Outline: k.Value.Outline}
 	}
+	k.Value.Sought = !k.Value.Found && k.Record.Flags&mvcc.Filled != 0
 	return k
 }
 

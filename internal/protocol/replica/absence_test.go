@@ -61,7 +61,7 @@ func TestAnAbsenceErasesNoValueThatItsReplicaHasEvicted(t *testing.T) {
 			mvcc.SetRevision(&value.Record, 1)
 		}
 		give(value, roomy)
-		if small.watermark, small.purged = roomy.watermark, roomy.purged; !c.purged {
+		if small.watermark, small.purged, small.store.Forgot = roomy.watermark, roomy.purged, c.purged; !c.purged {
 			give(value, small)
 			evictAll(t, small)
 		}

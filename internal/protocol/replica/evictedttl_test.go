@@ -18,12 +18,13 @@ func TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere(t *testing.T)
 	}{
 		"evicted":                      {evicts: true, want: true, prepare: func(s *Replica) { s.intake.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
 		"evicted before its copy":      {want: true, prepare: func(s *Replica) { s.intake.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
-		"perhaps evicted long ago":     {want: true, prepare: func(s *Replica) { s.store.HasEvicted = true }},
+		"perhaps evicted long ago":     {want: true, prepare: func(s *Replica) { s.store.HasEvicted, s.store.Forgot = true, true }},
 		"where nothing is evicted yet": {evicts: true, prepare: func(*Replica) {}},
 		"never written":                {prepare: func(*Replica) {}},
 		"perhaps copied from a region that evicts": {want: true, prepare: func(s *Replica) {
-			s.env.Map.Regions[1], s.origins[1].far.Evicts = &topology.Region{}, true
+			s.env.Map.Regions[1], s.origins[1].far.Evicts, s.store.Forgot = &topology.Region{}, true, true
 		}},
+		"only other keys were evicted": {prepare: func(s *Replica) { s.store.HasEvicted = true }},
 		"deleted": {evicts: true, prepare: func(s *Replica) {
 			e := remoteEntry(start, 0, 0)
 			e.Flags = mvcc.Dead
@@ -57,7 +58,7 @@ func TestSuchAnExpiryDeletesOnlyWhatItsReplicaHadHad(t *testing.T) {
 				t.Fatal("the tombstone is not on disk")
 			}
 		}, evicted},
-		"purged": {func(s *Replica) { s.id.Holes = true }, line - 1},
+		"purged": {func(s *Replica) { s.id.Holes, s.store.Forgot = true, true }, line - 1},
 	} {
 		s, _ := activeReplica()
 		c.prepare(s)

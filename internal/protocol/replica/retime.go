@@ -15,7 +15,7 @@ func (s *versions) showRetained(req *wire.Request, hash uint64, key []byte, foun
 		return
 	}
 	ended, known := s.store.LastEvicted(hash, key, *found)
-	if line := s.purgeLine(); !known && line != 0 && s.neighbours.hasHoles() && mvcc.EndsBefore(found) == 0 {
+	if line := s.purgeLine(); !known && line != 0 && s.mayHaveForgotten(key) && s.neighbours.hasHoles() && mvcc.EndsBefore(found) == 0 {
 		ended = mvcc.Forgotten(s.beforeMarks(hash, key, line))
 	}
 	if ended != nil {

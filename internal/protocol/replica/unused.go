@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -10,6 +11,14 @@ import (
 // But a key that has never been written would have got the same ticket at any earlier time, so it
 // may take the row. A replica knows that only while it has forgotten nothing: once it has purged a
 // tombstone, copied a replica that had, or lost writes, a key with no record may have had any.
+
+func (s *versions) mayHaveForgotten(key []byte) bool { return s.forgetful() || keyspace.Reserved(key) }
+
+// neverHadValue reports whether the replica is sure of that. The key's fills then have no purged tombstone to beat,
+// so they start from version zero, and stay below a backup's value that they did not see; see mvcc.Restored.
+func (s *versions) neverHadValue(hash uint64, key []byte, view *mvcc.View) bool {
+	return !s.mayHaveForgotten(key) && s.store.ShowsBlank(hash, key, view)
+}
 
 // takesOldRow reports whether a file's row gets a ticket, as it does if its key has no history.
 // A row may also replace a fill whose revision proves that to be older.

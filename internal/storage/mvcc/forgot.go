@@ -35,3 +35,9 @@ func (s *Store) notePurge() {
 func FilledBelow(r *Record, revision Revision) bool {
 	return r.Flags == Filled && historyOf(r).revision.Below(revision)
 }
+
+// ShowsBlank reports whether neither a view nor the archive has a sign that key has had a value. It may read the disk.
+func (s *Store) ShowsBlank(hash uint64, key []byte, view *View) bool {
+	shown, _ := s.FindInMemory(hash, key, view)
+	return Blank(shown.Version) && Blank(s.archived(hash, key, always).Version)
+}
