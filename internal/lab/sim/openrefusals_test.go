@@ -90,7 +90,7 @@ func TestASessionLeavesAScopeWhoseRegionsAreParted(t *testing.T) {
 
 // The node has no replica, so the change goes on without it. It has yet to call itself cut off.
 func TestANodeThatIsJustCutOffRefusesNoAtomicWriteForGood(t *testing.T) {
-	expectFailure(t, "an error as a cut begins", "are in different scopes", Chaos, []int{4, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
 		entry := w.regions[0][3:]
 		w.propose(0, 3)
 		w.awaitScopes()

@@ -66,7 +66,7 @@ func (g *Gateway) nextListed(from int) keyspace.Shard {
 	return 0
 }
 
-// refuseForScopes ends an Op whose keys cannot be reached as it would reach them, and
+// refuseForScopes ends or holds an Op whose keys cannot be reached as it would reach them, and
 // reports whether it did. It leaves only the parts of such keys unanswered.
 func (g *Gateway) refuseForScopes(op *Op) bool {
 	if g.env.Scopes == nil {
@@ -78,6 +78,12 @@ func (g *Gateway) refuseForScopes(op *Op) bool {
 	}
 	if err == nil {
 		return false
+	}
+	// A peer sends a newer table ahead of its answer.
+	if errors.Is(err, ErrAcrossScopes) && g.answeredSince < op.since {
+		g.network.AskTheTime(op.since)
+		op.heldFor = errScopesUnsure
+		return true
 	}
 	g.split(op)
 	for i := range op.parts {
