@@ -8,7 +8,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -28,6 +27,8 @@ type deciding struct {
 	answered []*errand
 	// eager says that the operator resumes decisions as soon as they halt, and does not wait for the end.
 	eager bool
+	// homes has, for each key, a bit for each region to which an operator has moved its home.
+	homes map[string]uint8
 }
 
 // caller makes one call after another.
@@ -119,12 +120,6 @@ func (w *world) stirDuels(gap stamp.Time) {
 		w.cutPipes(d, p)
 		w.stirDuels(gap)
 	})
-}
-
-// mayLoseUnnoticed reports whether answered decisions may be undone in this run, with later ones made
-// before an operator has waited for their holds to end.
-func (w *world) mayLoseUnnoticed() bool {
-	return w.rollsBack || (w.doomed != 0 || w.lostRegion != 0) && (w.eager || w.reckless)
 }
 
 func (c *caller) rest() {
@@ -227,7 +222,7 @@ func (c *caller) readLedger(ledger int, decided bool) {
 }
 
 func (w *world) judgeLedger(e *errand, err error) {
-	if err != nil && !w.mayLoseUnnoticed() {
+	if err != nil && !w.mayLoseUnnoticed(e.op.Keys[0]) {
 		w.failf("%v: %s of %s", err, e.what, e.op.Keys[0])
 	}
 }
@@ -284,6 +279,7 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 	op.Done = func(*gateway.Op) {
 		w.after(0, func() { // its journal has been written by then
 			clear(op.Value)
+			w.keepSoundHistories()
 			if w.wroteAt = w.now; op.Err != nil {
 				w.logf("op%d refused: %v", number, op.Err)
 				w.judgeRefusedErrand(e, &op, m, began)
@@ -315,9 +311,8 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began stamp.Time) {
 	lossy := w.doomed != 0 || w.lostRegion != 0
 	switch err := op.Err; {
-	case errors.Is(err, gateway.ErrBadID) && op.Kind != gateway.Decide && op.ID.Time != 0 && !op.FixedVersion &&
-		op.ID.Time < w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat: // it may be older than a decision
-	case errors.Is(err, gateway.ErrStale) && op.FixedVersion:
+	case errors.Is(err, gateway.ErrStale) && op.FixedVersion && w.outdated(op):
+		w.count("messages refused for a later write")
 	case w.scenario == Outage && len(w.nodes) == 1 && w.undisturbed(&call{m: m, start: began}):
 		w.failf("refused: %s of %s at %v: %v", e.what, op.Keys, m, err)
 	case strings.Contains(err.Error(), "home resume"):
@@ -332,4 +327,10 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 	if e.refused != nil {
 		e.refused(op)
 	}
+}
+
+// outdated reports whether some journal has a write or a decision of one of a call's keys that counts as later.
+func (w *world) outdated(op *gateway.Op) bool {
+	later := func(ch change) bool { return op.Version().Less(ch.written) || op.Version().Less(ch.dated) }
+	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return slices.ContainsFunc(w.custody.changes[string(key)], later) })
 }

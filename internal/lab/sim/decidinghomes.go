@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
@@ -28,6 +29,7 @@ func (w *world) changeHomes(change topology.HomeChange) bool {
 		next = next.CommitHomes()
 	}
 	w.publishScopes(next)
+	w.noteHomes()
 	return true
 }
 
@@ -125,9 +127,8 @@ func (w *world) judgeDecisions() {
 			last.After = 1<<(len(k.Calls)-1) - 1
 			w.noteReply(nil, last, w.finalDecision(k.name, "GET"))
 		}
-		if !w.mayLoseUnnoticed() {
-			w.judgeMixed(k)
-		}
+		w.keepSoundHistories()
+		w.judgeMixed(cmp.Or(k.sound, k))
 		if w.finalDecision(k.name, "PTTL").Value().Int < 0 && !w.evict {
 			w.awaitValue(k.name, w.finalDecision(k.name, "GET").Value().Text)
 		}

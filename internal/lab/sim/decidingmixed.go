@@ -34,6 +34,8 @@ type mixedKey struct {
 	// lastValue is the latest that was sent, which conditions ask for.
 	lastValue string
 	nextAt    stamp.Time
+	// sound, if set, is the key as it was when a loss put it at risk.
+	sound *mixedKey
 }
 
 // mixedCall is what the run knows of a call, besides what the oracle does.
@@ -181,7 +183,7 @@ func (w *world) noteReply(e *errand, call *oracle.Call, reply []byte) {
 	switch {
 	case !call.Certain:
 		call.Certain, call.Reply, call.Until = true, reply, w.moment().Clock+w.tuning.Heartbeat
-	case keycmd.Writes(call.Command) && !bytes.Equal(call.Reply, reply) && !w.mayLoseUnnoticed():
+	case keycmd.Writes(call.Command) && !bytes.Equal(call.Reply, reply) && !w.mayLoseUnnoticed(e.op.Keys[0]):
 		w.failf("decided twice: %s got %q and then %q", e.what, call.Reply, reply)
 	}
 }

@@ -36,7 +36,7 @@ func TestSchedulesWithDecisions(t *testing.T) {
 			t.Errorf("%d schedules had no %q", *decisionSeeds, what)
 		}
 	}
-	if hard := counts["histories too hard to linearize"]; 50*hard > counts["histories linearized"] {
+	if hard := counts["histories too hard to linearize"]; hard > 0 {
 		t.Errorf("%d histories were left unjudged", hard)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,8 +37,13 @@ func (w *world) readThrough(m *machine, key int, s session) {
 	if op.Token, err = token.Parse([]byte(s.token)); err != nil {
 		w.failf("bad token: %v", err)
 	}
+	sent := &call{m: m, keys: []int{key}, session: s, start: w.now}
 	op.Done = func(*gateway.Op) {
 		if op.Err != nil {
+			// Unlike a client, it takes no time to change region, and so may outrun its past.
+			if sent.op = *op; s.visited == 1<<m.region || !errors.Is(op.Err, gateway.ErrTryAgain) {
+				w.after(0, func() { w.judgeRefusal(sent) })
+			}
 			return
 		}
 		if found, hint := op.Results[0].Found, op.Results[0].Hint(); !found || hint { // a cached absence is both

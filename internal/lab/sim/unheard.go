@@ -34,14 +34,11 @@ func (w *world) missAt(read *call, miss *mvcc.Miss) oracle.Moment {
 
 // uncovered returns the fills that are not logged yet, or have a copy beyond a miss's cut.
 func (w *world) uncovered(read *call, miss *mvcc.Miss) (fills oracle.Set) {
+	cut := read.op.Token.Past()
+	for r := range cut {
+		cut[r] = max(cut[r], miss.Through)
+	}
 	for n, wr := range w.writes {
-		cut := read.op.Token.Cut
-		if read.session.past.Writes.Or(read.session.past.Filled).Has(n) { // a token lists some writes that its cut does not cover
-			cut = read.op.Token.Past()
-		}
-		for r := range cut {
-			cut[r] = max(cut[r], miss.Through)
-		}
 		if stamps, logged := w.custody.filled[n]; wr.Fill != nil && (!logged || !cut.Covers(&stamps)) {
 			fills.Add(n)
 		}

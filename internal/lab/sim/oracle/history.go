@@ -79,8 +79,8 @@ type History struct {
 	// Evicting says that any replica may drop any value. A miss then still hides
 	// older values for good, but not the one that was dropped.
 	Evicting bool
-	// ForgetsRevisions says that the run is longer than a revision is remembered.
-	ForgetsRevisions bool
+	// Forgotten, if set, reports whether a write has been there for longer than a revision is remembered.
+	Forgotten func(n int) bool
 	// A fill has no fixed place in the order: any write that its miss did not
 	// see cancels it. So each key's fills are kept apart from its other writes.
 	ordered, fills []Set

@@ -25,7 +25,7 @@ const (
 	Blind
 	// Filled gives a key that has no value one that may vanish.
 	Filled
-	// Retimed changes the TTL of a value, even one that has just expired, or of what decisions have made of it.
+	// Retimed changes the TTL of a value, even one that has just expired.
 	Retimed
 )
 
@@ -60,8 +60,6 @@ type content struct {
 	kind             keycmd.Type
 	value            string
 	deadline         stamp.Time
-	// source is the written or filled value whose deadline this is, unless a decision has set that.
-	source string
 }
 
 func (c content) state() keycmd.State {
@@ -72,7 +70,7 @@ func (c content) is(s *keycmd.State) bool { return c.found == s.Found && c.value
 
 // Linearize looks for one order of the calls that explains every reply. It knows nothing of versions or batches.
 func (h *KeyHistory) Linearize() error {
-	const mostPoints = 100_000
+	const mostPoints = 2_000_000
 	type point struct {
 		taken, outdated, excused uint64
 		content
@@ -150,13 +148,8 @@ func (h *KeyHistory) outcomes(c *Call, old content) (all []outcome) {
 		if changed {
 			next = content{found: s.Found, kind: s.Type, value: string(s.Value), deadline: s.Deadline}
 			next.mayVanish = s.Found && (c.Way == Filled || c.Way == Blind && h.Evicting || c.Way == Retimed && found.mayVanish)
-			if c.Way == Blind || c.Way == Filled {
-				next.source = next.value
-			} else if c.Way == Retimed || runner.KeptTTL() {
-				next.source = found.source
-			}
 		}
-		watched := c.Watched == nil || found.is(c.Watched) || c.Way == Retimed && c.Watched.Found && found.source == string(c.Watched.Value)
+		watched := c.Watched == nil || found.is(c.Watched)
 		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate|c.Outdates != 0 && runner.Deleted())) {
 			all = append(all, outcome{found, next, changed || runner.Deleted()})
 		}

@@ -16,11 +16,12 @@ func (h *History) Outdating(n int) (higher Set) {
 // CheckRevision judges fill n, which was taken from or shown to a session that knew
 // of some writes and fills.
 func (h *History) CheckRevision(n int, known Set) error {
-	if h.ForgetsRevisions {
-		return nil
-	}
 	for other := range h.Outdating(n).And(known).All() {
-		return fmt.Errorf("old row: w%d has revision %d, but w%d gave %d", n, h.Writes[n].Revision, other, h.Writes[other].Revision)
+		if h.remembers(other) {
+			return fmt.Errorf("old row: w%d has revision %d, but w%d gave %d", n, h.Writes[n].Revision, other, h.Writes[other].Revision)
+		}
 	}
 	return nil
 }
+
+func (h *History) remembers(n int) bool { return h.Forgotten == nil || !h.Forgotten(n) }

@@ -29,7 +29,7 @@ func (h *History) checkRow(n int, given Set) error {
 		if fill.Fill.Clock == stamp.Never && revision != 0 && revision < fill.Revision {
 			continue
 		}
-		if other != n && other >= fill.Fill.Writes && !h.ForgetsRevisions {
+		if other != n && other >= fill.Fill.Writes && h.remembers(other) {
 			return fmt.Errorf("went back: got w%d, whose miss did not see the row of w%d", n, other)
 		}
 	}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+)
+
+// Which decisions a loss may undo.
+
+// firstHome has a bit for the region in which keys are decided until an operator moves them.
+const firstHome = 1
+
+func (w *world) noteHomes() {
+	if w.homes == nil {
+		w.homes = map[string]uint8{}
+	}
+	for _, key := range w.decidedKeys() {
+		w.homes[string(key)] |= 1 << w.homeOf(key)
+	}
+}
+
+// mayLoseUnnoticed reports whether answered decisions of a key may have been undone by now, with later ones
+// made before an operator has waited for their holds to end. That takes a loss of its shard in one of its homes.
+func (w *world) mayLoseUnnoticed(key []byte) bool {
+	lost := w.lostRegion
+	for r, shards := range w.doomedIn {
+		lost |= uint8(shards>>keyspace.ShardOf(key, w.shards)&1) << r
+	}
+	return lost&(firstHome|w.homes[string(key)]) != 0 && (w.rollsBack || w.eager || w.reckless)
+}
+
+// keepSoundHistories sets aside what was answered before such a loss, so that it can still be judged.
+func (w *world) keepSoundHistories() {
+	for _, k := range w.mixed {
+		if k.sound != nil || !w.mayLoseUnnoticed(k.name) {
+			continue
+		}
+		k.sound = new(*k)
+		k.sound.Calls, k.sound.notes = slices.Clone(k.Calls), slices.Clone(k.notes)
+		for i, call := range k.Calls {
+			k.sound.Calls[i] = new(*call)
+		}
+	}
+}
