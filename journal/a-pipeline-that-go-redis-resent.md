@@ -13,10 +13,10 @@
 | Refuse writes until the input is used up. | A long pipeline arrives in pieces, so that may be before its end. |
 | **After such a first reply, refuse everything with `READONLY`.** | Nothing behind it runs, and go-redis drops a connection that says so. A lone command is spared. |
 
-**Its kin.** redis-py's cluster client resends only the refused read. So a pipeline of `GET` and `DEL` deleted a value and returned nothing. On its connections, a write gets `TIMEOUT` behind a refused read of the same key, until the input is used up. `TestNoWriteOvertakesAReadThatRedisPyWillSendAgain` shows that. A second model found that a large value's second read was overlooked, which `TestNoWriteOvertakesALargeReadThatIsRefusedHalfWay` shows. A pipeline that arrives in pieces can still slip through, and ioredis was not tried.
+**Its kin.** redis-py's cluster client resends only the refused read. So a pipeline of `GET` and `DEL` deleted a value and returned nothing. On its connections, a write gets `TIMEOUT` behind a refused read of the same key, until the input is used up. `TestNoWriteOvertakesAReadThatRedisPyWillSendAgain` shows that. A second model found that a large value's second read was overlooked, which `TestNoWriteOvertakesALargeReadThatIsRefusedHalfWay` shows.
 
 **Cost.** go-redis opens a new connection after such a pipeline, and uses one more of its retries. If a long pipeline's later piece begins with a refusal, the rest of it is refused too.
 
-**What is left.** The rule knows go-redis by `CLIENT SETINFO`. It does not see the refusal of a `WP.` command that went to a replica, nor a first command that arrives alone and is refused before the next has come.
+[Other clients](what-stock-clients-send-again.md) had the same flaws, and that page says what is left.
 
 **Test.** `TestNothingRunsThatGoRedisWillSendAgain`.

@@ -381,3 +381,5 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [restores-that-stay-open](restores-that-stay-open.md) | two cases of undeclared restores | open |
 | [seeds-after-decisions](seeds-after-decisions.md) | seven failing schedules, traced | open: a needless loss and a refusal |
 | [an-era-ahead-of-its-loss](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
+| [a-restore-beside-loads](a-restore-beside-loads.md) | values that a restore lost, though it succeeded | fixed |
+| [what-stock-clients-send-again](what-stock-clients-send-again.md) | pipelines that counted twice at a node that was cut off or drained | fixed, but for old redis-py and some pipelines |

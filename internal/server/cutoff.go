@@ -15,13 +15,14 @@ import (
 type library uint8
 
 const (
-	// mayResendAbandoned is any that is not named below, or gives no name. It may be
-	// ioredis, which heeds CLUSTERDOWN, but then resends even a command whose caller has
-	// given up. So a write gets MASTERDOWN, which redis-py heeds and ioredis leaves to
-	// the caller, and then a hang-up, which ioredis heeds.
-	mayResendAbandoned library = iota
-	// heedsClusterDown is redis-py, which resends only while its caller waits.
-	heedsClusterDown
+	// unnamed gives no name, so it may be any of the others. It is treated as the next is.
+	unnamed library = iota
+	// mayResendAbandoned is any that is not named below. It may be ioredis, which heeds CLUSTERDOWN,
+	// but then resends even a command whose caller has given up. So a write gets MASTERDOWN, which
+	// redis-py heeds and ioredis leaves to the caller, and then a hang-up, which ioredis heeds.
+	mayResendAbandoned
+	// resendsPipelines is redis-py, which heeds a hang-up; see dismissal.go.
+	resendsPipelines
 	// heedsReadOnly is go-redis.
 	heedsReadOnly
 	// heedsHangUp is node-redis, once it has failed to connect again for 5 s.
@@ -42,12 +43,14 @@ func (c *plainSession) introduce(name string) {
 	case strings.HasPrefix(name, "go-redis"):
 		c.library = heedsReadOnly
 	case strings.HasPrefix(name, "redis-py"), strings.HasPrefix(name, "valkey-py"):
-		c.library = heedsClusterDown
+		c.library = resendsPipelines
 	case strings.HasPrefix(name, "node-redis"):
 		c.library = heedsHangUp
 		if c.host != nil && c.host.CutOff() {
 			c.ending = errClusterDown
 		}
+	default:
+		c.library = mayResendAbandoned
 	}
 }
 
@@ -66,7 +69,10 @@ func (c *plainSession) plainFailure(err error) error {
 		return errReadOnly
 	case heedsHangUp:
 		c.ending = errClusterDown
-	case heedsClusterDown, mayResendAbandoned:
+	case resendsPipelines:
+		c.dismissal.warning = errCutOff
+		return errCutOff
+	case unnamed, mayResendAbandoned:
 	}
 	return errClusterDown
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
@@ -11,11 +10,9 @@ import (
 
 // redis-py's cluster client reads the slots again only after an error, and only from the nodes that it
 // knows. If those served it after their drain until they stopped, it would never find their successors.
-// So a drained node gives it CLUSTERDOWN, on which it reads the slots and sends the command again.
+// So a drained node sends it away; see dismissal.go.
 //
 // Its plain client has the same name, and would fail on that. Only their keys tell them apart.
-
-var errDrained = errors.New("CLUSTERDOWN this node has been drained, so read the slots again; nothing was written")
 
 // provingSlots is how many slots show cluster mode, if this node came first for all of them.
 // It does for a third of the slots at most, so chance does that once in 3^20 connections.
@@ -53,7 +50,7 @@ func (r *routing) outdated(m *topology.Map, self topology.NodeID, key []byte) bo
 	return false
 }
 
-// mustReadSlots reports whether a command gets errDrained. A transaction that has begun may end.
+// mustReadSlots reports whether a command shows that its client must leave. A transaction that has begun may end.
 func (c *plainSession) mustReadSlots(cmd *command, args [][]byte) bool {
 	return cmd.lastKey != 0 && cmd.flags&unsupported == 0 && c.multi == nil && c.watched == nil && !strings.HasPrefix(cmd.name, "wp.") &&
 		c.routing.outdated(c.host.Map(), c.host.ID(), args[1])

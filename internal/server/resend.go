@@ -30,7 +30,10 @@ func noResend(err error) error {
 // node that is cut off are resent too. That is harmless while the caller still waits,
 // since step gives them only if nothing was written.
 func (c *plainSession) plainWriteFailure(err error) error {
-	if errors.Is(err, errClusterDown) && c.library == mayResendAbandoned {
+	switch {
+	case errors.Is(err, errCutOff), errors.Is(err, errDrained):
+		return err
+	case errors.Is(err, errClusterDown) && c.library != heedsHangUp:
 		c.leaving = true
 		return errMasterDown
 	}

@@ -40,3 +40,34 @@ func TestRedisPyOutlivesEveryNodeThatItKnew(t *testing.T) {
 	}
 	works("once the drained nodes have stopped", first)
 }
+
+func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
+	for _, fault := range []string{"cut", "drain"} {
+		t.Run(fault, func(t *testing.T) {
+			python, r := devtest.InstallPython(t), start(t, 3)
+			victim := r.Node("us-east-1")
+			cmd := python.Command("testdata/cluster_pipelines.py", victim.Addr)
+			cmd.Stderr = t.Output()
+			in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
+			r.must(cmd.Start())
+			t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+			worksUntil := func(what string, usesVictim bool) {
+				t.Helper()
+				testutil.Eventually(t, "redis-py "+what, func() bool {
+					if _, err := fmt.Fprintln(in); err != nil || !lines.Scan() || strings.HasPrefix(lines.Text(), "twice") {
+						t.Fatalf("before redis-py %s, it said %q", what, lines.Text())
+					}
+					return strings.HasPrefix(lines.Text(), "ok") && strings.Contains(lines.Text(), victim.Addr) == usesVictim
+				})
+			}
+			worksUntil("uses the node", true)
+			if fault == "cut" {
+				r.Fault("cut " + victim.Name)
+			} else {
+				r.run(append([]string{"add"}, r.serve(home, 4, 4)...)...)
+				r.run("drain", victim.Name)
+			}
+			worksUntil("leaves the node", false)
+		})
+	}
+}

@@ -1,0 +1,45 @@
+package server
+
+import "slices"
+
+// A stock client sends some refused commands again by itself. Nothing that it had sent behind them may
+// run meanwhile, if that would then be made twice or out of order.
+
+// overtakesResend returns the refusal of a step that would.
+func (c *plainSession) overtakesResend(step []*request) error {
+	resent := c.resends() && slices.ContainsFunc(step, (*request).lacksID)
+	switch {
+	case resent && c.library == heedsReadOnly:
+		return errResent
+	case c.leaving:
+		return errClusterDown
+	case slices.ContainsFunc(step, c.refusedReads.precede):
+		return errBehindResentRead
+	case resent:
+		return errBehindFirstReply
+	}
+	return c.dismissal.warning
+}
+
+// endResends follows an input, of which some bytes were used for so many commands.
+func (c *plainSession) endResends(data []byte, used int, commands uint64) {
+	left := len(data) - used
+	lone, reads := commands == 1 && c.first == unanswered, &c.refusedReads
+	if !c.resends() && reads.keys == (keyBits{}) && c.dismissal.warning == nil {
+		return
+	}
+	if reads.behind -= used; reads.fresh {
+		reads.behind, reads.fresh = left+c.sock.Unread(), false
+	}
+	usedUp := left == 0 && c.sock.Exhausted()
+	// Other clients share a connection among callers, so its input may never be used up.
+	if usedUp || reads.behind <= 0 && c.library != resendsPipelines {
+		*reads = refusedReads{}
+	}
+	if usedUp && (lone || c.library != heedsReadOnly) {
+		c.first = harmless
+	}
+	if usedUp && c.dismissal.warning != nil {
+		c.dismissal.usedUp(data, commands)
+	}
+}
