@@ -20,6 +20,6 @@
 
 **Cost.** Decisions with many different long replies, such as `LPOP` of large jobs, can now get `BUSY` where they used to take up to all of the memory. A long reply is hashed, and kept for 90 s. Receipts gain a new form, and the old ones read as before.
 
-**What is left.** Short replies still take about 45 bytes a call, with no budget. Each region limits only its own decisions' replies, and also stores those of other homes.
+**What is left.** The budget [broke a promise](long-replies-on-a-full-shard.md), and short replies [had none](a-counter-that-filled-its-shard.md). Each region limits only its own decisions' replies, and also stores those of other homes.
 
 **Tests.** `TestReceiptsOfOneValueShareItsReply`, `TestAReceiptThatSharesAReplyGivesItForAsLongAsItsIDIsGood` and `TestLongRepliesLeaveRoomForOtherCallers`.

@@ -65,45 +65,46 @@ func (d *Decider) answer(a *answers) (done bool) {
 		return false
 	}
 	past, now := found.Past, found.Now
-	var replies map[stamp.Version][]byte
+	var first []firstReply
 	if a.position == 0 {
-		if replies, done = d.firstReplies(a.calls, found.Record.Value); !done {
+		if first, done = d.firstReplies(a.calls, found.Record.Value); !done {
 			return false
 		}
 	}
-	for _, c := range a.calls {
-		told, known := []byte(c.reply), true
-		if replies != nil {
-			told, known = replies[c.name]
+	for i, c := range a.calls {
+		told := firstReply{c.reply, wire.OK}
+		if first != nil {
+			told = first[i]
 		}
-		if !known { // the index has confused two IDs, or the reply is lost
-			d.refuse(c, wire.TooOld)
+		if told.outcome != wire.OK {
+			d.refuse(c, told.outcome)
 			continue
 		}
 		reply := d.newReply(c, wire.OK)
 		reply.Past, reply.Now = past, now
-		reply.Values = append(reply.Values, wire.Value{Found: len(told) > 0, Bytes: told})
+		reply.Values = append(reply.Values, wire.Value{Found: len(told.reply) > 0, Bytes: told.reply})
 		d.end(c, reply)
 	}
 	return true
 }
 
-// firstReplies returns what some calls were told, given their batch's receipts. It reports false if that must wait.
-func (d *Decider) firstReplies(calls []*call, receipts []byte) (replies map[stamp.Version][]byte, read bool) {
-	kept, replies := map[stamp.Version][]byte{}, map[stamp.Version][]byte{}
+// firstReply is what a call was told, or else why that is not known.
+type firstReply struct {
+	reply   []byte
+	outcome wire.Outcome
+}
+
+// firstReplies has one for each call, given their batch's receipts. It reports false if that must wait.
+func (d *Decider) firstReplies(calls []*call, receipts []byte) (replies []firstReply, read bool) {
+	byName, replies := map[stamp.Version][]byte{}, make([]firstReply, len(calls))
 	for _, receipt := range wire.DecodeProposal(bytes.Clone(receipts)).Receipts {
-		kept[receipt.Name] = receipt.Reply
+		byName[receipt.Name] = receipt.Reply
 	}
-	for _, c := range calls {
-		reply, known := kept[c.name]
-		if isReference(reply) {
-			if reply, read = d.replyOf(reply); !read {
-				return nil, false
-			}
-			reply, known = bytes.Clone(reply), reply != nil
-		}
-		if known {
-			replies[c.name] = reply
+	for i, c := range calls {
+		if kept, known := byName[c.name]; !known { // the index has confused two IDs
+			replies[i].outcome = wire.TooOld
+		} else if replies[i].reply, replies[i].outcome, read = d.replyOf(kept, c); !read {
+			return nil, false
 		}
 	}
 	return replies, true

@@ -137,14 +137,10 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		b.work += d.Commands.Work() + d.Commands.Preparing()
 		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way
 	}
-	if b.full && c.writes && (!changed || !frees(&cell.state, &next)) { // even a receipt takes room
-		d.refuse(c, wire.Full)
-		return
-	}
 	if c.writes {
-		kept, fits := d.keep(c.reply, b)
-		if !fits {
-			d.refuse(c, wire.LongReply)
+		kept, outcome := d.receiptFor(c, &cell.state, &next, changed, b)
+		if outcome != wire.OK {
+			d.refuse(c, outcome)
 			return
 		}
 		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})

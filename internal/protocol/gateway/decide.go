@@ -31,8 +31,8 @@ type decide struct {
 
 var errNotDecided = fmt.Errorf("%w the key's home is moving, or an atomic write of the key is unfinished; send the call again with the same token and ID", ErrTryAgain)
 
-// ErrLongReply refuses a decision whose reply the home has no room to keep. One with a short reply may still be made.
-var ErrLongReply = fmt.Errorf("%w the long replies of the last minute's decisions have used up their share of memory; nothing was changed", ErrBusy)
+// ErrLongReply refuses a decision whose reply the home has no room to keep. One that frees memory may still be made.
+var ErrLongReply = fmt.Errorf("%w the replies of the last minute's decisions have used up their share of memory; nothing was changed", ErrBusy)
 
 // Watched returns the condition that the ith key is as this Op found it. It must be a Get for Outlines.
 func (op *Op) Watched(i int) *wire.Watch {
@@ -154,6 +154,7 @@ func (c *decide) send(g *Gateway) {
 	args.Record = mvcc.Record{Version: cmp.Or(c.ID, c.version), Value: c.command}
 	args.Decision = wire.Decision{
 		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks, Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
+		Unnamed: c.lacksID(),
 	}
 	g.startRound(c.Op, wire.Write)
 }

@@ -104,7 +104,10 @@ const (
 	fullShare, arenaShare                 = 80, 84
 	evictingFullShare, evictingArenaShare = 110, 100
 	// The long replies that decisions keep may take repliesShare, or else half of the room that data leaves.
-	repliesShare = 8
+	// Those that replace data have no budget, unless they outgrow all that it may take, and spill spilledRepliesShare.
+	repliesShare, spilledRepliesShare = 8, 10
+	// Receipts may take receiptsPerRoom times the room that they leave to writes, or evictingReceiptsShare.
+	receiptsPerRoom, evictingReceiptsShare = 8, 70
 	// From settledShare all values do. Some room is left for deletes and changes of TTL.
 	settledShare = 90
 	// logShare is what logs may take without borrowing, and unsettledShare is for

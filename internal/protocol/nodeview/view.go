@@ -9,12 +9,25 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
+// Room says how much of the budget for long replies is left.
+type Room uint8
+
+// LittleRoom is under half of it, and OverBudget none. With NoRoom, replies also overflow to disk.
+const (
+	AmpleRoom Room = iota
+	LittleRoom
+	OverBudget
+	NoRoom
+)
+
 // View is that knowledge.
 type View struct {
-	// RepliesFull says that decisions may keep no more long replies.
-	RepliesFull bool
-	Self        topology.NodeID
-	Map         *topology.Map
+	// ReplyRoom is what decisions have left for their long replies.
+	ReplyRoom Room
+	// ReceiptsFull says that their receipts, however short, take most of the room that data leaves.
+	ReceiptsFull bool
+	Self         topology.NodeID
+	Map          *topology.Map
 	// Scopes is the newest table that the node has heard of.
 	Scopes *topology.Scopes
 	Tuning Tuning

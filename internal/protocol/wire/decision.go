@@ -27,6 +27,8 @@ type Decision struct {
 	MarksResolved bool
 	// Fresh says that its past covers the writes of its key which the home had acknowledged when it began.
 	Fresh bool
+	// Unnamed says that the call has no ID, so that only its gateway can send it again.
+	Unnamed bool
 	// Held, which is not sent, says that its gateway has been asked for more time.
 	Held bool
 	// Date is when it counts as made. If that is zero, it counts as made when it runs.
@@ -40,7 +42,7 @@ func (m *Decision) walk(c *codec) {
 	c.time(&m.Reflects)
 	c.time(&m.Until)
 	c.version(&m.Date)
-	if c.flags(&m.MarksResolved, &m.Fresh, &watches); !watches {
+	if c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &watches); !watches {
 		m.Watch = nil
 		return
 	}
