@@ -118,7 +118,7 @@ func TestDecisionsOutlastAWriteWhoseClientHadGivenUp(t *testing.T) {
 		if await().Err == nil {
 			w.failf("an old write was acknowledged")
 		}
-		w.expectError(w.attempt(order[1], write), gateway.ErrBadID)
+		w.expectError(w.attempt(order[1], write), gateway.ErrTryAgain)
 		w.expectSeat("held")
 	})
 }
@@ -269,6 +269,7 @@ func TestDecisionsAreMendedWithNoFurtherCall(t *testing.T) {
 
 func TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.expectReply(w.regions[0][0], w.seatDecision("INCR"), "1")
 		w.across(func(_, far *machine) {
 			w.insist(far, w.seatOp(gateway.Del, nil))
 			w.runFor(ms)
@@ -393,7 +394,7 @@ func TestDecisionsThatAmendAValueOutlastAWriteFromAPause(t *testing.T) {
 		await := w.begin(paused, w.seatOp(gateway.Del, nil))
 		w.runFor(120 * ms)
 		w.expectReply(m, w.seatDecision("INCR"), "2")
-		w.expectError(await(), gateway.ErrBadID)
+		w.expectError(await(), gateway.ErrTryAgain)
 		w.expectSeat("2")
 	})
 }

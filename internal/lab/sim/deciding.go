@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -313,6 +315,8 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 	switch err := op.Err; {
 	case errors.Is(err, gateway.ErrStale) && op.FixedVersion && w.outdated(op):
 		w.count("messages refused for a later write")
+	case errors.Is(err, gateway.ErrResend) && w.isLate(op):
+		w.count("late writes asked for again")
 	case w.scenario == Outage && len(w.nodes) == 1 && w.undisturbed(&call{m: m, start: began}):
 		w.failf("refused: %s of %s at %v: %v", e.what, op.Keys, m, err)
 	case strings.Contains(err.Error(), "home resume"):
@@ -329,8 +333,14 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 	}
 }
 
+// isLate reports whether a call's ID is over 100 ms old, and one of its keys has changed since.
+func (w *world) isLate(op *gateway.Op) bool {
+	return op.ID.Time < w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat && w.outdated(op)
+}
+
 // outdated reports whether some journal has a write or a decision of one of a call's keys that counts as later.
 func (w *world) outdated(op *gateway.Op) bool {
-	later := func(ch change) bool { return op.Version().Less(ch.written) || op.Version().Less(ch.dated) }
+	version := cmp.Or(op.Version(), op.ID)
+	later := func(ch change) bool { return version.Less(ch.written) || version.Less(ch.dated) }
 	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return slices.ContainsFunc(w.custody.changes[string(key)], later) })
 }

@@ -125,6 +125,10 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 		d.refuse(c, wire.Raise)
 		return true
 	}
+	if c.undoesLaterWrite(cell) {
+		d.refuse(c, wire.Outdated)
+		return true
+	}
 	d.run(c, cell, b)
 	return true
 }
@@ -146,7 +150,7 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})
 		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
 	}
-	if changed || cell.unsure {
+	if changed = changed || keycmd.IsDelete(c.command()) && len(c.reply) > 0; changed || cell.unsure {
 		b.addResult(cell)
 	}
 	if changed {

@@ -47,10 +47,10 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	if found == nil || !d.Replica.Arrived(&found.Past) {
 		return nil
 	}
-	base, live, marks := found.Record, found.Found, found.Marks
+	base, live, marks, undone := found.Record, found.Found, found.Marks, found.Overruling
 	if own := d.turn.unstored(key); own != nil && mvcc.Beats(own, &base) {
-		base, live = *own, true
-	} else if undoes(&base, own) {
+		base, live, undone = *own, true, nil
+	} else if own != nil && mvcc.Overrules(own, &base) {
 		return nil // until the store has both, and the replica has judged their crossing
 	}
 	for len(marks) > 0 && !base.Version.Less(marks[0].Version) {
@@ -58,8 +58,9 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	}
 	c := &cell{key: bytes.Clone(key), past: found.Past, now: found.Now, marked: len(marks) > 0}
 	c.version = mvcc.VersionAfter(&base, max(d.lift(&base, marks, b), lostAt+1))
-	undone := d.undone(key, &base, lostAt)
-	if undone != nil {
+	if undone != nil && undone.Version.Time <= lostAt {
+		undone = nil
+	} else if undone != nil {
 		base, live = *undone, true
 	}
 	if live && mvcc.Live(&base, b.Time) {
@@ -74,7 +75,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 		c.base.Flags, c.base.Type, c.base.History = base.Flags, base.Type, bytes.Clone(base.History)
 	}
 	if !c.state.Found {
-		c.dates.Source = stamp.Version{}
+		c.dates.Source, c.dates.Created = stamp.Version{}, stamp.Version{}
 	}
 	if d.retimeCell(c, &base, b) || undone != nil {
 		c.changed = true

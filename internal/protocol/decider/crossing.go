@@ -1,7 +1,6 @@
 package decider
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -10,18 +9,16 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// A write and a result cross if each is made before the other has arrived. The higher version then
-// wins, which is wrong in two cases. A message's write must lose to a later decision. And a change of TTL
+// A write and a result cross if each is made before the other has arrived. The higher version then wins,
+// which is wrong in two cases. The result may overrule the write; see mvcc.Overrules. And a change of TTL
 // has the version of the value that the decision read, but must not be lost. No order of versions can
-// put that right, so the home does: it writes the result again, above the message or with that deadline.
+// put that right, so the home does: it writes the result again, above the write or with that deadline.
 //
 // Each of its replicas notes a crossing as the second of the two arrives. Decisions allow for it
 // from then on, and a batch mends it even if no call comes.
 
-// crossing is what a replica has noted of one key.
+// crossing is a key that may need that.
 type crossing struct {
-	// result, unless nil, is the latest that a message's write has replaced.
-	result *mvcc.Record
 	// retiming is the latest change of the TTL of a result's source.
 	retiming retiming
 	// dueAt is when it was first found that a batch could mend it, or zero.
@@ -44,14 +41,6 @@ func (t *retiming) missedBy(r *mvcc.Record) bool {
 	return dates.Source == t.source && dates.Retimed.Less(t.id) && (t.expires == 0 || mvcc.DateOf(r).Time < t.expires)
 }
 
-// undoes reports whether a record is a message's write, or a fill that may follow one, and has replaced a later result.
-func undoes(r, result *mvcc.Record) bool {
-	return result != nil && (r.Flags&mvcc.Filled != 0 || mvcc.OfMessage(r)) && mvcc.Outdates(result, r.Version)
-}
-
-// HasCrossings reports whether any are noted.
-func (d *Decider) HasCrossings() bool { return len(d.crossings) > 0 }
-
 func (d *Decider) crossingOf(key []byte) *crossing {
 	if d.crossings[string(key)] == nil {
 		d.crossings[string(key)] = new(crossing)
@@ -59,18 +48,10 @@ func (d *Decider) crossingOf(key []byte) *crossing {
 	return d.crossings[string(key)]
 }
 
-// CrossedByMessage notes a result that a message's write has replaced, though it is later. It keeps nothing of its arguments.
-func (d *Decider) CrossedByMessage(key []byte, result *mvcc.Record) {
-	if x := d.crossingOf(key); x.result == nil || x.result.Version.Less(result.Version) {
-		x.result = new(*result)
-		x.result.Value, x.result.History = bytes.Clone(result.Value), bytes.Clone(result.History)
-	}
-}
-
-// Replaced takes the version of an ordinary write. That is right to replace a result, which must then not come back.
-func (d *Decider) Replaced(key []byte, version stamp.Version) {
-	if x := d.crossings[string(key)]; x != nil && x.result != nil && x.result.Version.Less(version) {
-		x.result = nil
+// Crossed says that a result may overrule a key's record. The replica repeats that until it is mended.
+func (d *Decider) Crossed(key []byte) {
+	if len(d.crossings) < maxMending {
+		d.crossingOf(key)
 	}
 }
 
@@ -107,15 +88,14 @@ func (d *Decider) tendCrossings() (due bool) {
 // judgeCrossing reports whether a batch would mend it, and whether one might once the write is shown.
 func (d *Decider) judgeCrossing(key []byte, x *crossing) (ready, pending bool) {
 	top := d.Replica.Highest(key)
-	hidden := x.result != nil && x.result.Version.Less(top.Version)
 	retimes := x.retiming.missedBy(&top) && mvcc.Live(&top, d.Replica.Clock())
 	found := d.Replica.Read(key)
 	if found == nil {
 		return false, true
 	}
 	shown := &found.Record
-	ready = undoes(shown, x.result) || x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
-	return ready, retimes || hidden && !x.result.Version.Less(shown.Version)
+	ready = found.Overruling != nil || x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
+	return ready, retimes
 }
 
 // mendCrossings gives the batch a result for each that is due, as far as it has room.
@@ -132,14 +112,6 @@ func (d *Decider) mendCrossings(b *batch) {
 	}
 }
 
-// undone returns the result that a key's record has wrongly replaced, or nil.
-func (d *Decider) undone(key []byte, r *mvcc.Record, lostAt stamp.Time) *mvcc.Record {
-	if x := d.crossings[string(key)]; x != nil && undoes(r, x.result) && x.result.Version.Time > lostAt {
-		return x.result
-	}
-	return nil
-}
-
 // retimeCell reports whether it has given a new cell a deadline that its record had missed.
 func (d *Decider) retimeCell(c *cell, base *mvcc.Record, b *batch) bool {
 	x := d.crossings[string(c.key)]
@@ -149,7 +121,7 @@ func (d *Decider) retimeCell(c *cell, base *mvcc.Record, b *batch) bool {
 	t := &x.retiming
 	c.past.Merge(&t.past)
 	if c.state.Deadline, c.dates.Retimed = t.expires, t.id; t.expires != 0 && t.expires <= b.Time {
-		c.state, c.dates.Source = keycmd.State{}, stamp.Version{}
+		c.state, c.dates.Source, c.dates.Created = keycmd.State{}, stamp.Version{}, stamp.Version{}
 	}
 	return true
 }

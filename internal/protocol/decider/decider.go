@@ -130,7 +130,7 @@ func (d *Decider) Tick() {
 		d.tickAnswers()
 		d.queue = slices.DeleteFunc(d.queue, func(c *call) bool { return d.lapsed(c, d.Env.Now) })
 	}
-	d.mending = d.HasCrossings() && d.tendCrossings()
+	d.mending = len(d.crossings) > 0 && d.tendCrossings()
 	if d.Env.Mono-d.lookedAt < lookEvery && d.Env.Mono-d.seenAt > finishAfter {
 		return
 	}

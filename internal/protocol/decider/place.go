@@ -39,21 +39,33 @@ func (c *call) date(b *batch) stamp.Version {
 	return stamp.Version{Time: max(b.Time, c.now+aboveToken), Rand: c.name.Rand}
 }
 
-// redate notes that a call has changed a cell to a state. One that changes nothing gets no date, and so beats no write.
+// redate notes that a call has changed a cell to a state. One that only finds it wanting gets no date, and so beats no write.
 func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
 	last := &cell.dates.Made
-	switch {
-	case cell.state.Found && next.Found && !next.Replaced:
+	if cell.state.Found && next.Found && !next.Replaced {
 		last = &cell.dates.Retimed
-	case cell.state.Found && next.Found, keycmd.OnlyCounts(c.command()):
-		last = &cell.dates.Amended
 	}
 	if !d.Commands.KeptTTL() || next.Deadline != cell.state.Deadline {
 		cell.dates.Source = stamp.Version{}
 	}
+	if !next.Found {
+		cell.dates.Created = stamp.Version{}
+	} else if !cell.state.Found {
+		cell.dates.Created = stamp.Version{Time: min(c.date(b).Time, d.Env.Now)}
+	}
 	if date := c.date(b); last.Less(date) {
 		*last = date
 	}
+}
+
+// undoesLaterWrite reports whether a call that may have been given up finds a write from after that. Only after
+// a pause do other decisions count, or a busy key would have every call of an overloaded cluster sent twice.
+func (c *call) undoesLaterWrite(cell *cell) bool {
+	written := cell.base.Version.Time
+	if c.AfterPause && c.Watch == nil && !keycmd.UndoesNothing(c.command(), cell.state.Found) {
+		written = max(written, cell.dates.Made.Time, cell.dates.Retimed.Time)
+	}
+	return c.writes && c.Wanted != 0 && c.Wanted < written
 }
 
 // datedResult returns the cell's result with its dates.

@@ -59,6 +59,8 @@ type Reading struct {
 	Record mvcc.Record
 	// Found says that Record has a value to show, which is not packed.
 	Found bool
+	// Overruling, unless nil, is a result that Record has crossed, and that is to stay; see mvcc.Overrules.
+	Overruling *mvcc.Record
 	// Marks are those of the atomic writes that may beat Record, in order.
 	Marks []wire.KeyMark
 	// Past and Now are what a reader takes on, and Shown what must be secure before it is told.

@@ -21,6 +21,9 @@ const (
 	maxSpareCalls = 4096
 	spareBytes    = 256
 
+	// maxMending bounds the overruled writes that are looked at in each tick.
+	maxMending = 512
+
 	// answerWithin is how long a call whose batch is published may wait for disks.
 	answerWithin = stamp.Second
 	// finishAfter is how long an open proposal or an owed release stands before another replica sees to it.

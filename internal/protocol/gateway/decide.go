@@ -156,6 +156,9 @@ func (c *decide) send(g *Gateway) {
 		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks, Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
 		Unnamed: c.lacksID(),
 	}
+	if !c.lacksID() && !c.FixedVersion {
+		args.Decision.Wanted, args.Decision.AfterPause = max(c.versionByID().Time, args.Resent), g.waitedInPause(c.Op)
+	}
 	g.startRound(c.Op, wire.Write)
 }
 

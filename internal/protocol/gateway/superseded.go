@@ -95,5 +95,5 @@ func (g *Gateway) outdated(op *Op, p *part) error {
 	case op.lacksID():
 		return errOvertaken
 	}
-	return g.badID("ID is older than a decision of its key")
+	return g.askAgain(op)
 }

@@ -145,7 +145,7 @@ func (g *Gateway) fixVersion(w *write) bool {
 		return false
 	}
 	w.prepareToWrite()
-	w.request.Write.AfterPause = w.afterPause || g.pauses.count != 0 && g.justResumed()
+	w.request.Write.Resent = g.resentAt(w.Op)
 	if w.sentNow > version.Time {
 		w.request.Write.Above = w.sentNow // see awaitsClock
 	}

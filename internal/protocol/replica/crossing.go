@@ -2,54 +2,59 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
+	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// noteCrossing tells the decider if a record and the key's highest have crossed: one is a result, and
-// the other a write that it missed. It comes before the store takes the record, whose entry may be nil.
+// A write and a result cross if each is made before the other has arrived. Every replica notes the
+// results that overrule such a write, for its readers, and those of the home have their decider mend them.
+
+const (
+	// crossingsPerTick bounds the work of tending them.
+	crossingsPerTick = 256
+	// mendWithin is how long a replica shows an overruling result once the home has had the write. If no mend has
+	// come by then, the home has let the write stand. Its own replicas go on for keepMending, since they may have many to mend.
+	mendWithin, keepMending = 100 * ms, 10 * stamp.Second
+)
+
+// noteCrossing comes before the store takes a record, whose entry may be nil.
 func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
-	d := s.decider
-	if len(r.History) == 0 && !d.HasCrossings() || s.phase != wire.Active {
-		return
-	}
-	switch filled := r.Flags&mvcc.Filled != 0; {
-	case mvcc.Decided(r), mvcc.KindOf(r) == mvcc.TTLChange, mvcc.OfMessage(r), filled && d.InUse():
-	case filled:
-		return
-	default:
-		d.Replaced(key, r.Version)
-		return
-	}
-	if keyspace.Reserved(key) || s.env.Scopes.HomeOf(key, s.env.Map).Region != s.home {
+	if !s.crossings.Concern(r) || !s.started || keyspace.Reserved(key) {
 		return
 	}
 	hash := keyspace.Hash(key)
 	if mvcc.OfMessage(r) {
 		s.recallResult(hash, key)
 	}
+	s.crossings.Note(s.store, hash, key, r, e, s.env.Now)
+	if (mvcc.Decided(r) || mvcc.KindOf(r) == mvcc.TTLChange) && s.isHomeOf(key) {
+		s.noteRetiming(hash, key, r, e)
+	}
+}
+
+// noteRetiming tells the decider if a record and the key's highest are a result and a change of TTL.
+func (s *decisions) noteRetiming(hash uint64, key []byte, r *mvcc.Record, e *mvcc.Entry) {
 	top, topEntry := s.store.Find(hash, key, &mvcc.Everything)
-	result, write := top, *r
+	result, change := top, *r
 	if mvcc.Decided(r) {
-		result, write, e = *r, top, topEntry
+		result, change, e = *r, top, topEntry
 	}
-	switch {
-	case !mvcc.Decided(&result), mvcc.Decided(&write):
-	case (write.Flags&mvcc.Filled != 0 || mvcc.OfMessage(&write)) && mvcc.Outdates(&result, write.Version):
-		if !s.store.WrittenBetween(hash, key, result.Version, &write) {
-			result.Value, result.Packed = s.env.Expanded(result), false
-			d.CrossedByMessage(key, &result)
-		}
-	case mvcc.KindOf(&write) == mvcc.TTLChange && write.Flags&mvcc.Dead == 0:
-		var past stamp.Vector
-		if e != nil {
-			past = e.Deps
-			past.Raise(e.Origin, e.Safe)
-		}
-		d.CrossedByRetiming(key, &result, &write, past)
+	if !mvcc.Decided(&result) || mvcc.Decided(&change) || mvcc.KindOf(&change) != mvcc.TTLChange || change.Flags&mvcc.Dead != 0 {
+		return
 	}
+	var past stamp.Vector
+	if e != nil {
+		past = e.Deps
+		past.Raise(e.Origin, e.Safe)
+	}
+	s.decider.CrossedByRetiming(key, &result, &change, past)
+}
+
+func (s *decisions) isHomeOf(key []byte) bool {
+	return s.env.Scopes.HomeOf(key, s.env.Map).Region == s.home
 }
 
 // recallResult brings back the tombstone of a key, if that may be a result. The disk is searched by version, which does not tell.
@@ -57,4 +62,48 @@ func (s *decisions) recallResult(hash uint64, key []byte) {
 	if s.Highest(decider.ProposalKeys[s.env.Scopes.HomeOf(key, s.env.Map).Region]).Version.Time != 0 {
 		s.store.RecallAbsent(hash, key)
 	}
+}
+
+// expectCrossings is for a replica that has just read its journal or its kept memory, whose results it has not noted.
+func (s *decisions) expectCrossings() {
+	for _, key := range decider.ProposalKeys {
+		s.crossings.Cover(wire.ProposalHead(s.Highest(key).Value).Time)
+	}
+}
+
+func (s *decisions) tick() {
+	if s.crossings.Any() {
+		s.crossings.Tend(s.store, crossingsPerTick, s.tendCrossing)
+	}
+	s.decider.Tick()
+}
+
+// tendCrossing reports whether a key's may still be mended.
+func (s *decisions) tendCrossing(key []byte, wait *mvcc.Wait) bool {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if s.gate.Loss(r).At > wait.Since { // the result may be gone
+			return false
+		}
+	}
+	home := s.env.Scopes.HomeOf(key, s.env.Map).Region
+	had, heard := s.stable, s.stable
+	switch {
+	case home == s.home && !s.decider.Halted():
+		s.decider.Crossed(key)
+		return s.stable < wait.Since+keepMending
+	case home != s.home && s.env.Map.Live(home):
+		had, heard = s.origins[home].far.Stable, s.watermark[home]
+	}
+	if wait.Until == 0 && had > wait.Since {
+		wait.Until = s.env.Now + mendWithin
+	}
+	return wait.Until == 0 || heard < wait.Until
+}
+
+// ruled returns the store as readers see it.
+func (s *holdings) ruled() readrule.Versions {
+	if s.crossings.Any() {
+		return mvcc.Ruled{Store: s.store, Crossings: &s.crossings}
+	}
+	return s.store
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -35,6 +37,9 @@ func (s *decisions) take(from topology.NodeID, req *wire.Request) {
 	default:
 		s.env.NoteDependent(req)
 		s.env.InFlight += int64(len(req.Write.Record.Value))
+		if !s.mayBeGivenUp(from, req.Write.Decision.Wanted) {
+			req.Write.Decision.Wanted = 0
+		}
 		s.decider.Take(from, req)
 		s.wake()
 	}
@@ -90,6 +95,10 @@ func (s *decisions) Read(key []byte) *decider.Reading {
 		return nil
 	}
 	s.found = decider.Reading{Record: k.Record, Found: k.Value.Found, Marks: rd.Reply.Marks, Past: rd.Reply.Past, Now: rd.Reply.Now, Shown: rd.Shown}
+	if result := s.crossings.Overruling(key, &k.Record, &rd.View); result != nil {
+		s.found.Overruling = new(result.Record)
+		s.found.Overruling.Value, s.found.Overruling.Packed = bytes.Clone(s.env.Expanded(result.Record)), false
+	}
 	s.found.Record.Value, s.found.Record.Packed = s.env.Expanded(k.Record), false
 	if !mvcc.Decided(&k.Record) { // a change of its TTL may repeat it
 		s.found.Record.History = mvcc.Repeatable(k.Record, k.Entry).History

@@ -18,6 +18,8 @@ type holdings struct {
 	arena   int // which of the Env's has the store
 	spilled spill.Store
 	gate    *recovery.Gate
+	// crossings has what readers see in place of some of the store's records; see crossing.go.
+	crossings mvcc.Crossings
 
 	watermark stamp.Vector
 	// closed is the promise that all the replica stores from now on gets a later stamp.

@@ -15,6 +15,7 @@ import (
 // Versions do not put decisions and blind writes in order, since a result's lies below every write that
 // it has missed. So a decision first learns of the writes that the group has acknowledged. And a write
 // that counts as made earlier, being a message's or having an old ID, is refused if it would erase a later result.
+// One with an ID counts as made when its client is last known to have wanted it; see gateway/resend.go.
 
 // givenUpAfter is the least time after which a write's client may have given up, and gone on to a decision.
 // A younger write counts as made when it is logged.
@@ -22,6 +23,9 @@ const givenUpAfter = nodeview.ReadWait
 
 // writeInOrder lets a write go on, once the replica knows what must come before it.
 func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
+	if record := &req.Write.Record; record.Flags == mvcc.Dead { // it follows the results that are here, whatever the clocks say
+		record.Expires = max(record.Expires, s.crossings.Latest())
+	}
 	_, backdated := s.backdated(from, req)
 	unsure := req.Write.Step == wire.DecideStep && !req.Write.Decision.Fresh || backdated && s.mayLackResults()
 	switch {
@@ -53,11 +57,15 @@ func (s *writes) backdated(from topology.NodeID, req *wire.Request) (version sta
 	default:
 		return version, false
 	}
-	age := s.env.Now - version.Time
+	return version, req.Write.OfMessage || s.mayBeGivenUp(from, max(version.Time, req.Write.Resent))
+}
+
+// mayBeGivenUp reports whether a client may no longer wait for a write that it wanted at a time.
+func (s *holdings) mayBeGivenUp(from topology.NodeID, wanted stamp.Time) bool {
 	if from.Region() != s.home {
-		age -= maxTrip
+		wanted += maxTrip
 	}
-	return version, req.Write.OfMessage || age > givenUpAfter
+	return s.env.Now-wanted > givenUpAfter
 }
 
 func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, backdated bool) {
@@ -66,8 +74,7 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 		key, hash := req.Keys[0], keyspace.Hash(req.Keys[0])
 		s.decisions.recallResult(hash, key)
 		top, _ := s.store.Find(hash, key, &mvcc.Everything)
-		// The client of an old ID may still be waiting, and a key that is in use would refuse each of its retries.
-		outdated := mvcc.OutdatesByMoreThanAmending(&top, version) || (req.Write.OfMessage || req.Write.AfterPause) && mvcc.Outdates(&top, version)
+		outdated := mvcc.Outdates(&top, version) && req.Write.Resent < mvcc.DateOf(&top).Time
 		if outdated && !s.store.Awaits(hash, key, version) { // another copy of a mark may have come in time
 			s.refuse(from, req.ID, wire.Outdated)
 			return

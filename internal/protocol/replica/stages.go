@@ -79,6 +79,7 @@ func (s *Replica) deactivate() {
 	s.reads.stop()
 	s.writes.stop()
 	s.decisions.decider.Stop()
+	s.crossings.Forget()
 	s.phase, s.current = wire.Waiting, false
 	s.copying.stop()
 	s.group.stop()

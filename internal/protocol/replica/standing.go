@@ -48,6 +48,7 @@ func (s *reads) Standing(st *readrule.Standing) {
 // addForOnlookers sets the parts of st that the replica's own reads know better.
 func (s *reads) addForOnlookers(st *readrule.Standing) {
 	st.Serving, st.Undoubted, st.Table = s.neighbours.Serving(), s.gate.Undoubted(), topology.ScopesVersion{}
+	st.Serving = st.Serving && !s.crossings.Any() // the store does not have those
 	if s.env.Scopes != nil {
 		st.Table = s.env.Scopes.Version
 	}

@@ -31,6 +31,9 @@ type Decision struct {
 	Unnamed bool
 	// Held, which is not sent, says that its gateway has been asked for more time.
 	Held bool
+	// Wanted, unless zero, is when its client last showed that it wants the call. AfterPause says that it has since waited in a pause of its gateway.
+	Wanted     stamp.Time
+	AfterPause bool
 	// Date is when it counts as made. If that is zero, it counts as made when it runs.
 	Date  stamp.Version
 	Watch *Watch
@@ -41,8 +44,9 @@ func (m *Decision) walk(c *codec) {
 	watches := m.Watch != nil
 	c.time(&m.Reflects)
 	c.time(&m.Until)
+	c.time(&m.Wanted)
 	c.version(&m.Date)
-	if c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &watches); !watches {
+	if c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &m.AfterPause, &watches); !watches {
 		m.Watch = nil
 		return
 	}

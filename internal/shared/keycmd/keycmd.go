@@ -195,6 +195,8 @@ func (r *Runner) runSpec(spec *Spec, args [][]byte) {
 	}
 	if err != nil {
 		r.out = r.out[:start].Error(err.Error())
+	} else if r.state.Found && spec.adds() {
+		r.state.Replaced, r.changed = true, true
 	}
 }
 

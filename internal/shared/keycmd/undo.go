@@ -17,11 +17,6 @@ func UndoesNothing(command []byte, found bool) bool {
 	})
 }
 
-// OnlyCounts reports whether an encoded command writes nothing but additions to counters.
-func OnlyCounts(command []byte) bool {
-	return each(command, func(spec *Spec, _ [][]byte) bool { return !spec.Writes || spec.counts() })
-}
-
 func (s *Spec) counts() bool {
 	switch s.Name {
 	case "incr", "incrby", "decr", "decrby", "incrbyfloat", "hincrby", "hincrbyfloat", "zincrby":
@@ -38,4 +33,18 @@ func each(command []byte, passes func(*Spec, [][]byte) bool) bool {
 	}
 	spec, args := decode(command, nil)
 	return spec != nil && passes(spec, args)
+}
+
+// IsDelete reports whether an encoded command is a lone DEL. Unlike one beside a read, it does not poll for a value.
+func IsDelete(command []byte) bool {
+	return len(command) > 0 && (command[0] == byName["del"].code || command[0] == byName["unlink"].code)
+}
+
+// adds reports whether the command puts entries in a collection, and so counts as a write even if they are there.
+func (s *Spec) adds() bool {
+	switch s.Name {
+	case "sadd", "hset", "hmset", "zadd":
+		return true
+	}
+	return false
 }

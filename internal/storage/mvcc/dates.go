@@ -12,8 +12,8 @@ type Dates struct {
 	Made, Retimed stamp.Version
 	// Source is the version of the ordinary value whose deadline the result still has, or zero.
 	Source stamp.Version
-	// Amended is that of the last change to a value that stays, or addition to a counter. Made leaves those out.
-	Amended stamp.Version
+	// Created is when a decision last gave the key a value where it had none, if it has had one ever since. It leads no clock.
+	Created stamp.Version
 }
 
 // SetDates gives them to a new result.
@@ -50,11 +50,7 @@ func DateOf(r *Record) stamp.Version {
 	if !Decided(r) {
 		return stamp.Version{}
 	}
-	d := DatesOf(r)
-	if d.Made.Less(d.Amended) {
-		return d.Amended
-	}
-	return d.Made
+	return DatesOf(r).Made
 }
 
 // Outdates reports whether r is a result that a version would replace, although it counts as made later.
@@ -62,13 +58,8 @@ func Outdates(r *Record, version stamp.Version) bool {
 	return r.Version.Less(version) && version.Less(DateOf(r))
 }
 
-// OutdatesByMoreThanAmending is Outdates without those that are Amended.
-func OutdatesByMoreThanAmending(r *Record, version stamp.Version) bool {
-	return Outdates(r, version) && version.Less(DatesOf(r).Made)
-}
-
 func (d *Dates) fields() [4]*stamp.Version {
-	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Amended}
+	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created}
 }
 
 // Stored dates are an itemDates, a byte with a bit for each that is not zero, and then those.

@@ -21,12 +21,17 @@ func TestALossHidesAResultByItsDate(t *testing.T) {
 
 func TestOnlyAnOrdinaryWriteComesBetweenAResultAndAMessage(t *testing.T) {
 	at := func(n stamp.Time) stamp.Version { return stamp.Version{Time: longAgo + n} }
+	result := Record{Version: at(1), Type: table.List}
+	SetDates(&result, Dates{Made: at(4)})
 	message, earlier := Record{Version: at(3)}, Record{Version: at(2)}
 	MarkOfMessage(&message)
 	MarkOfMessage(&earlier)
 	for name, r := range map[string]Record{"a set": {Version: at(2)}, "a message": earlier, "a mark": Mark{Version: at(2)}.Record()} {
 		s, e := New(slab.NewOnHeap()), stamped(0, longAgo+5, r)
-		if s.Add(e); s.WrittenBetween(e.Hash, e.Key, at(1), &message) != (name == "a set") {
+		var c Crossings
+		s.Add(e)
+		s.Add(stamped(0, longAgo+6, message))
+		if c.Note(s, e.Hash, e.Key, &result, nil, longAgo); (c.Overruling(e.Key, &message, &Everything) == nil) != (name == "a set") {
 			t.Errorf("%s is misjudged", name)
 		}
 	}

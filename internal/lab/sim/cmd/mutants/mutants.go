@@ -1,18 +1,19 @@
 package main
 
 const (
-	answers  = "protocol/decider/answers.go"
-	batch    = "protocol/decider/batch.go"
-	cell     = "protocol/decider/cell.go"
-	decider  = "protocol/decider/decider.go"
-	place    = "protocol/decider/place.go"
-	inOrder  = "protocol/replica/inorder.go"
-	homes    = "protocol/decider/homes.go"
-	turn     = "protocol/decider/turn.go"
-	replica  = "protocol/replica/decisions.go"
-	decided  = "storage/mvcc/decided.go"
-	logsAll  = "d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)"
-	collects = "return s.group.collected"
+	answers   = "protocol/decider/answers.go"
+	batch     = "protocol/decider/batch.go"
+	cell      = "protocol/decider/cell.go"
+	decider   = "protocol/decider/decider.go"
+	place     = "protocol/decider/place.go"
+	inOrder   = "protocol/replica/inorder.go"
+	homes     = "protocol/decider/homes.go"
+	turn      = "protocol/decider/turn.go"
+	replica   = "protocol/replica/decisions.go"
+	decided   = "storage/mvcc/decided.go"
+	crossings = "storage/mvcc/crossings.go"
+	logsAll   = "d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)"
+	collects  = "return s.group.collected"
 )
 
 // mutants are in the order of the invariants in package decider.
@@ -46,8 +47,13 @@ var mutants = []mutant{
 
 	{"freshVersion", place, "lift := b.Since - grace + 1", "lift := b.Time"},
 	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},
-	{"noCrossings", "protocol/replica/crossing.go", "s.phase != wire.Active {", "s.phase == wire.Active {"},
-	{"reviveOverWrite", "protocol/replica/crossing.go", "!s.store.WrittenBetween(hash, key, result.Version, &write)", "true"},
+	{"noCrossings", "protocol/replica/crossing.go", "|| !s.started ||", "|| s.started ||"},
+	{"reviveOverWrite", crossings, "k.limit = write", "_ = write"},
+	{"deleteOverCreation", crossings, "r.Expires < DatesOf(result).Created.Time", "false"},
+	{"creationOverDelete", crossings, "r.Expires < DatesOf(result).Created.Time", "DatesOf(result).Created.Time != 0"},
+	{"showOverruled", "protocol/replica/crossing.go", "if s.crossings.Any() {\n\t\treturn", "if false {\n\t\treturn"},
+	{"noResend", "protocol/gateway/resend.go", "if !found || op.since", "if true || op.since"},
+	{"runGivenUp", batch, "if c.undoesLaterWrite(cell) {", "if false {"},
 	{"readUnconfirmed", "protocol/replica/commit.go", "if decider.IsReceipts(e.Key) {", "if false && decider.IsReceipts(e.Key) {"},
 	{"noDates", place, "; last.Less(date) {", "; false {"},
 	{"noReport", inOrder, "case !unsure || !s.current:", "case true || unsure:"},
@@ -59,8 +65,8 @@ var mutants = []mutant{
 	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String &&", "case found.Type == table.Types &&"},
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
 	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
-	{"noTombstone", batch, "if changed || cell.unsure {", "if changed {"},
-	{"deleteNothing", batch, "!changed && deleted", "false"},
+	{"noTombstone", batch, "; changed || cell.unsure {", "; changed {"},
+	{"deleteNothing", batch, "!changed && d.Commands.Deleted()", "false"},
 	{"noPurgeHold", replica, "stable = min(stable, last.Since)", ""},
 
 	{"ignoreMarks", batch, "cell.marked && !c.MarksResolved", "false"},

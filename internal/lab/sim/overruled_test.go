@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+)
+
+// Stories of the writes that a result overrules, and of those that are asked for again.
+
+func TestDecisionsOutlastADeleteThatCommitsAfterACut(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		order := w.deciders()
+		w.part(order[2:], order[:2], 600*ms)
+		w.expectError(w.attempt(order[2], w.seatOp(gateway.Del, nil)), gateway.ErrTryAgain)
+		held := w.insist(order[0], w.seatDecision("SET", "held", "NX"))
+		w.expectHeldThroughout(held, order[:2])
+	})
+}
+
+// expectHeldThroughout has a hold's session read it at some nodes for a second, while others try to take it.
+func (w *world) expectHeldThroughout(held *gateway.Op, at []*machine) {
+	for end, i := w.now+second, 0; w.now < end; i++ {
+		read := sentAfter(gateway.Op{Keys: [][]byte{seat}, Plain: i%2 == 0}, held)
+		if got := w.insist(at[i%len(at)], read).Results[0].Value; string(got) != "held" {
+			w.failf("the holder read %q", got)
+		}
+		if w.runFor(ms); i%64 == 63 {
+			w.expectReply(at[0], w.seatDecision("SET", "again", "NX"), "")
+		}
+	}
+	w.expectSeat("held")
+}
+
+func TestDecisionsOutlastAnEarlierDeleteFromAnotherRegion(t *testing.T) {
+	for name, region := range map[string]int{"at home": 0, "afar": 1} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				var held *gateway.Op
+				w.across(func(home, far *machine) {
+					w.insist(far, w.seatOp(gateway.Del, nil))
+					held = w.insist(home, w.seatDecision("SET", "held", "NX"))
+				})
+				w.expectHeldThroughout(held, w.regions[region])
+			})
+		})
+	}
+}
+
+func TestDecisionsGiveWayToALaterDeleteWithAnEarlierID(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			del := w.seatOp(gateway.Del, nil)
+			w.runFor(10 * ms)
+			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+			w.runFor(10 * ms)
+			w.insist(far, del)
+		})
+		w.expectSeat("")
+	})
+}
+
+func TestDecisionsShowToTheirHolderWhereAMessageHasCrossed(t *testing.T) {
+	forBlindWrites(t, []int{3, 3}, asItIs, func(w *world, write gateway.Op) {
+		home, far := w.regions[0][0], w.regions[1][0]
+		message := w.stampAt(home)
+		held := w.insist(home, sentAfter(w.seatDecision("SET", "held", "NX"), message))
+		w.insist(far, asStep(write, message, 0))
+		w.expectHeldThroughout(held, w.regions[1])
+	})
+}
+
+func TestDecisionsThatFindWhatTheyAddOutlastAMessage(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.expectReply(m, w.seatDecision("SADD", "ada"), "1")
+		w.runFor(10 * ms)
+		message := w.stampAt(m)
+		w.expectReply(m, sentAfter(w.seatDecision("SADD", "ada"), message), "0")
+		w.attempt(m, asStep(blindWrites["a delete"], message, 0))
+		w.expectReply(m, w.seatDecision("SCARD"), "1")
+	})
+}
+
+func TestDecisionsThatDeleteAnAbsentKeyOutlastAMessage(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		message := w.stampAt(m)
+		w.expectReply(m, sentAfter(w.seatDecision("DEL"), message), "0")
+		w.attempt(m, asStep(blindWrites["a set"], message, 0))
+		w.expectSeat("")
+	})
+}
+
+func TestDecisionsOutlastEachCopyOfAWriteThatTheNetworkDelayed(t *testing.T) {
+	forBlindWrites(t, []int{3}, asItIs, func(w *world, write gateway.Op) {
+		write.ID = w.seatOp(gateway.Set, nil).ID
+		w.runFor(second)
+		w.expectReply(w.machines[0], w.seatDecision("INCR"), "1")
+		for _, m := range w.machines {
+			for range 2 { // connections
+				write.Line = new(gateway.Line)
+				w.attempt(m, write)
+			}
+		}
+		w.expectSeat("1")
+	})
+}
+
+func TestDecisionsOutlastAWriteInAPausedReplica(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		order, outsider := w.deciders(), w.outsider()
+		w.expectReply(order[0], w.seatDecision("INCR"), "1")
+		w.runFor(10 * ms)
+		w.part([]*machine{outsider}, order[:2], 2*second)
+		w.pauseFor(order[2], 600*ms)
+		w.expectError(w.attempt(outsider, w.seatOp(gateway.Del, nil)), gateway.ErrTryAgain)
+		w.expectReply(order[0], w.seatDecision("INCR"), "2")
+		w.runFor(2 * second)
+		w.expectSeat("2")
+	})
+}
+
+func TestDecisionsOnABusyLockRefuseNoResend(t *testing.T) {
+	forBlindWrites(t, []int{3}, asItIs, func(w *world, write gateway.Op) {
+		m := w.machines[0]
+		write.ID = w.seatOp(gateway.Set, nil).ID
+		for _, want := range []error{gateway.ErrTryAgain, nil} {
+			w.runFor(300 * ms)
+			w.insist(m, w.seatDecision("GETDEL"))
+			w.expectReply(m, w.seatDecision("SET", "held", "NX"), "OK")
+			w.expectError(w.attempt(m, write), want)
+		}
+		w.expectSeat(map[bool]string{true: "", false: "blind"}[write.Kind == gateway.Del])
+	})
+}
+
+func TestDecisionsFromAPausedNodeUndoNoLaterWrite(t *testing.T) {
+	for name, later := range map[string]func(*world) gateway.Op{
+		"a set":      func(w *world) gateway.Op { return w.seatOp(gateway.Set, []byte("later")) },
+		"a decision": func(w *world) gateway.Op { return w.seatDecision("GETSET", "later") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+				paused, given := w.outsider(), w.seatDecision("GETSET", "given up")
+				w.pauseFor(paused, 300*ms)
+				await := w.begin(paused, given)
+				w.runFor(20 * ms)
+				w.insist(w.deciders()[0], later(w))
+				w.expectError(await(), gateway.ErrTryAgain)
+				w.expectSeat("later")
+				w.expectReply(paused, given, "later")
+			})
+		})
+	}
+}

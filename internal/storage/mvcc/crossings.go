@@ -1,0 +1,300 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// A write and a result cross if each is made before the other has arrived. The write has the higher version,
+// but the result may overrule it. No order of versions can say so, and the key's home writes the result
+// again, above the write; see package decider. Until that arrives, a replica that has both shows the result.
+
+// Overrules reports whether a result is to stay, although a record has the higher version. That is so for
+// a message's write from before its date, and a delete that was logged before its value was created. Both fit in
+// ahead of the result. So does a fill, unless it follows another write.
+func Overrules(result, r *Record) bool {
+	if Decided(r) || !Outdates(result, r.Version) {
+		return false
+	}
+	return r.Flags&Filled != 0 || OfMessage(r) || r.Flags == Dead && r.Expires != 0 && r.Expires < DatesOf(result).Created.Time && !Evicted(r)
+}
+
+// Crossings has the results that a Store has lost, or is about to, to writes that they overrule.
+type Crossings struct {
+	byKey map[string]*crossing
+	// turns has each key once, in the order in which Tend comes to them.
+	turns  []string
+	latest stamp.Time
+}
+
+// crossing has one key's results, in order, since a reader's view may not show the last.
+type crossing struct {
+	results []keptResult
+	Wait
+}
+
+// Wait is how long a crossing has waited for its home.
+type Wait struct {
+	// Since is when its last record came. Until is zero, unless the caller of Tend has set it since.
+	Since, Until stamp.Time
+}
+
+type keptResult struct {
+	// Entry has no stamp if the result had settled.
+	*Entry
+	// limit, unless zero, is the lowest write that was right to replace it. It overrules none from there on.
+	limit stamp.Version
+}
+
+func (k *keptResult) overrules(r *Record) bool {
+	return Overrules(&k.Record, r) && (k.limit == stamp.Version{} || r.Version.Less(k.limit))
+}
+
+// meet takes another record of the key. Its history does not tell what kind of write it has replaced.
+func (k *keptResult) meet(r *Record) {
+	h := historyOf(r)
+	if !Decided(r) && (r.Flags&Filled != 0 || !Overrules(&k.Record, r)) {
+		k.giveWayTo(h.write)
+	}
+	if !Decided(r) {
+		k.giveWayTo(h.prior)
+	}
+}
+
+func (k *keptResult) giveWayTo(write stamp.Version) {
+	if k.Version.Less(write) && (k.limit == stamp.Version{} || write.Less(k.limit)) {
+		k.limit = write
+	}
+}
+
+// Any reports whether there are some.
+func (c *Crossings) Any() bool { return len(c.turns) > 0 }
+
+// Latest returns a time that covers the creation of each result that was noted, or zero if none was.
+// No delete that is logged from then on is overruled by them.
+func (c *Crossings) Latest() stamp.Time { return c.latest }
+
+// Cover raises that time, for results that the store has had without a note.
+func (c *Crossings) Cover(t stamp.Time) { c.latest = max(c.latest, t) }
+
+// Concern reports whether Note, or a search for a missed change of TTL, could make anything of a record.
+func (c *Crossings) Concern(r *Record) bool {
+	return Decided(r) || c.latest != 0 && (len(r.History) > 0 || c.Any() || r.Flags == Dead && r.Expires < c.latest)
+}
+
+// Forget drops them all.
+func (c *Crossings) Forget() { c.byKey, c.turns = nil, nil }
+
+// Note takes a record just before the store does. Its entry is nil if it has settled elsewhere.
+func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry, now stamp.Time) {
+	x := c.byKey[string(key)]
+	switch {
+	case Decided(r):
+		c.latest = max(c.latest, DatesOf(r).Created.Time, 1)
+		x = c.noteResult(s, x, hash, key, r, e)
+	case x != nil:
+		for i := range x.results {
+			x.results[i].meet(r)
+		}
+		if !x.last().overrules(r) {
+			return
+		}
+	case r.Flags&Filled != 0, OfMessage(r), r.Flags == Dead && r.Expires < c.latest:
+		x = c.noteWrite(s, hash, key, r)
+	}
+	if x != nil {
+		x.Wait = Wait{Since: now}
+	}
+}
+
+// noteResult returns the key's crossing, which may be nil as x may.
+func (c *Crossings) noteResult(s *Store, x *crossing, hash uint64, key []byte, r *Record, e *Entry) *crossing {
+	top, topEntry := s.Find(hash, key, &Everything)
+	if x == nil && !r.Version.Less(top.Version) {
+		return nil
+	}
+	kept := keptResult{Entry: entryOf(key, r, e)}
+	if r.Version.Less(top.Version) {
+		held := s.allOf(hash, key, topEntry)
+		for _, other := range held {
+			kept.meet(&other.Record)
+		}
+		if x == nil && !slices.ContainsFunc(held, func(other *Entry) bool { return kept.overrules(&other.Record) }) {
+			return nil
+		} else if x == nil {
+			x = c.begin(key, resultsBefore(held, r.Version), held)
+		}
+	}
+	x.add(kept, &s.Horizon)
+	return x
+}
+
+// noteWrite is for a key that has no crossing. Its highest record may be one that no view shows yet.
+func (c *Crossings) noteWrite(s *Store, hash uint64, key []byte, r *Record) *crossing {
+	top, topEntry := s.Find(hash, key, &Everything)
+	if top.Version.Less(r.Version) && (!Decided(&top) || !Overrules(&top, r)) {
+		return nil
+	}
+	held := s.allOf(hash, key, topEntry)
+	results := resultsBefore(held, r.Version)
+	if len(results) == 0 || !Overrules(&results[len(results)-1].Record, r) {
+		return nil
+	}
+	return c.begin(key, results, append(held, &Entry{Record: *r}))
+}
+
+func (c *Crossings) begin(key []byte, results, held []*Entry) *crossing {
+	x := new(crossing)
+	held = slices.DeleteFunc(held, func(e *Entry) bool { return Decided(&e.Record) })
+	for _, e := range results {
+		kept := keptResult{Entry: e}
+		if e.Key == nil {
+			kept.Entry = entryOf(key, &e.Record, nil)
+		}
+		for _, other := range held {
+			kept.meet(&other.Record)
+		}
+		x.results = append(x.results, kept)
+	}
+	if c.byKey == nil {
+		c.byKey = map[string]*crossing{}
+	}
+	c.byKey[string(key)], c.turns = x, append(c.turns, string(key))
+	return x
+}
+
+func (x *crossing) last() *keptResult { return &x.results[len(x.results)-1] }
+
+// entryOf returns one that can be kept, for a record whose own may be nil.
+func entryOf(key []byte, r *Record, e *Entry) *Entry {
+	switch {
+	case e == nil:
+		e = &Entry{Record: *r}
+		e.Own(key, r.Value)
+	case e.Lent:
+		e = e.Detached()
+	}
+	return e
+}
+
+// add also drops the results that every view has a later one for.
+func (x *crossing) add(k keptResult, horizon *stamp.Vector) {
+	if i, found := slices.BinarySearchFunc(x.results, k.Version, func(o keptResult, v stamp.Version) int { return compareVersions(o.Version, v) }); !found {
+		x.results = slices.Insert(x.results, i, k)
+	}
+	for settled := (View{At: *horizon}); len(x.results) > 1 && settled.admits(x.results[1].Entry); {
+		x.results = x.results[1:]
+	}
+}
+
+// allOf returns a key's entries, given its highest, which may have spilled. One with no key
+// stands for the settled record, and is good until the store changes.
+func (s *Store) allOf(hash uint64, key []byte, top *Entry) (held []*Entry) {
+	if settled, found := s.settled.Get(hash, key); found {
+		held = append(held, &Entry{Record: settled})
+	}
+	for _, list := range s.chains.get(hash).lists() {
+		for _, l := range list.links {
+			if bytes.Equal(l.entry.Key, key) {
+				held = append(held, l.entry)
+			}
+		}
+	}
+	if top != nil && !slices.Contains(held, top) {
+		held = append(held, top.Detached())
+	}
+	return held
+}
+
+// resultsBefore returns, in order, those that lead up to a version with no other write between.
+func resultsBefore(held []*Entry, version stamp.Version) (results []*Entry) {
+	var written stamp.Version
+	for _, e := range held {
+		switch {
+		case !e.Version.Less(version):
+		case Decided(&e.Record):
+			results = append(results, e)
+		case written.Less(e.Version):
+			written = e.Version
+		}
+	}
+	slices.SortFunc(results, func(a, b *Entry) int { return compareVersions(a.Version, b.Version) })
+	return slices.DeleteFunc(results, func(e *Entry) bool { return e.Version.Less(written) })
+}
+
+// Overruling returns the result that a view is to show in place of what the store has for it, or nil.
+func (c *Crossings) Overruling(key []byte, shown *Record, view *View) *Entry {
+	x := c.byKey[string(key)]
+	if x == nil {
+		return nil
+	}
+	for _, k := range slices.Backward(x.results) {
+		if !view.admits(k.Entry) {
+			continue
+		}
+		if k.overrules(shown) {
+			return k.Entry
+		}
+		break
+	}
+	return nil
+}
+
+// Tend goes through so many keys. It forgets one whose crossing no view can show any more, or that keep does not want.
+func (c *Crossings) Tend(s *Store, budget int, keep func(key []byte, wait *Wait) bool) {
+	settled := View{At: s.Horizon}
+	for range min(budget, len(c.turns)) {
+		name := c.turns[0]
+		c.turns = c.turns[1:]
+		x := c.byKey[name]
+		last := x.last()
+		shown, _ := s.FindInMemory(last.Hash, last.Key, &settled)
+		top, _ := s.FindInMemory(last.Hash, last.Key, &Everything)
+		over := settled.admits(last.Entry) && !last.overrules(&shown) && (last.Version.Less(shown.Version) || !last.Version.Less(top.Version) && !s.hasSpilled())
+		if over || !keep(last.Key, &x.Wait) {
+			delete(c.byKey, name)
+		} else {
+			c.turns = append(c.turns, name)
+		}
+	}
+	if len(c.turns) == 0 {
+		c.Forget()
+	}
+}
+
+// Ruled is a Store as readers see it, with its Crossings.
+type Ruled struct {
+	*Store
+	Crossings *Crossings
+}
+
+// Find is as the Store's.
+func (r Ruled) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
+	shown, e := r.Store.Find(hash, key, view)
+	switch result := r.Crossings.Overruling(key, &shown, view); {
+	case result == nil:
+		return shown, e
+	case result.From == 0:
+		return result.Record, nil
+	default:
+		return result.Record, result
+	}
+}
+
+// Marks leaves out those that an overruled write has replaced.
+func (r Ruled) Marks(hash uint64, key []byte, view *View, above stamp.Version) []Mark {
+	if shown, _ := r.Store.Find(hash, key, view); above.Less(shown.Version) {
+		above = shown.Version
+	}
+	return r.Store.Marks(hash, key, view, above)
+}
+
+// KeepHidden allows no later view of a key that has a crossing.
+func (r Ruled) KeepHidden(hash uint64, key []byte, record *Record, view *View, until *stamp.Vector) {
+	if r.Crossings.byKey[string(key)] != nil {
+		until.Limit(&view.At)
+	}
+	r.Store.KeepHidden(hash, key, record, view, until)
+}
