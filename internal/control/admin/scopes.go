@@ -215,7 +215,7 @@ func (r region) vacancyAt(n topology.Node, m *topology.Map) (_ replica.Vacancy, 
 	case report.Vitals.Scopes.Vacancy == replica.Occupied:
 		return replica.Occupied, ""
 	case report.Vitals.Scopes.Vacancy == replica.Vacated:
-		return replica.Vacated, "waiting until its deleted keys are forgotten, which takes a minute"
+		return replica.Vacated, "waiting until its deleted keys and last decisions are forgotten, which takes a minute"
 	case r.short() > 0:
 		return replica.Looking, fmt.Sprintf("waiting until every group in %s has three replicas serving%s", r.Name, r.obstacle())
 	}

@@ -20,7 +20,7 @@ var operatorSeeds = flag.Uint64("operator-seeds", 60, "how many series of operat
 // An operator changes homes, scopes and regions at random, and regions lose their data or die. Then:
 //
 //   - A hold is granted again only after a `home resume` that followed a loss.
-//   - A call that is sent again gets its first reply, or BADID.
+//   - A call that is sent again gets its first reply. It gets BADID only if it is too old, or after a loss.
 //   - A key is refused only if one of its homes has had a loss since the last `home resume`.
 //   - The error and the status both say so.
 func TestHaltsAndReceiptsFollowAKey(t *testing.T) {
@@ -41,7 +41,9 @@ type operator struct {
 	seats []*watchedSeat
 	// unresumed has a bit for each region that has had a loss since the last `home resume`.
 	unresumed uint8
-	steps     []string
+	// lost says that there has been a loss.
+	lost  bool
+	steps []string
 }
 
 // watchedSeat is the truth about a key.
@@ -173,7 +175,7 @@ func (o *operator) grantUnheard(r stamp.Region) (mend func()) {
 		}
 		s.atRisk = s.held
 	}
-	o.unresumed |= 1 << r
+	o.unresumed, o.lost = o.unresumed|1<<r, true
 	return mend
 }
 
@@ -277,8 +279,11 @@ func (o *operator) resend(s *watchedSeat) {
 	if reply == nil || o.percent(50) || o.ask(s, o.entry()) != nil {
 		return
 	}
-	if again := o.send(o.entry(), last); again.Err == nil && !bytes.Equal(again.Results[0].Value, reply) {
+	at := o.entry()
+	if again := o.send(at, last); again.Err == nil && !bytes.Equal(again.Results[0].Value, reply) {
 		o.failf("decided twice: %q of %s gave %q, and then %q", last.Value, s.key, reply, again.Results[0].Value)
+	} else if errors.Is(again.Err, gateway.ErrBadID) && !o.lost && last.ID.Time > at.clock()-o.tuning.Grace+100*ms {
+		o.failf("a resend of %q for %s got %v", last.Value, s.key, again.Err)
 	}
 }
 

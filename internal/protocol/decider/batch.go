@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
@@ -14,8 +15,8 @@ import (
 type batch struct {
 	wire.Proposal
 	calls []*call
-	// changed has the cells that get a result.
-	changed []*cell
+	// changed has the cells that get a result, and receipted those whose calls get receipts.
+	changed, receipted []*cell
 	// bytes and work are what it has used of batchBytes and batchWork.
 	bytes, work int
 	// full is as the replica's Full.
@@ -56,6 +57,11 @@ func (d *Decider) evaluate() *batch {
 	slices.SortFunc(b.changed, func(x, y *cell) int { return bytes.Compare(x.key, y.key) })
 	for _, changed := range b.changed {
 		b.Results = append(b.Results, changed.datedResult())
+	}
+	for _, c := range b.receipted {
+		if !c.hasResult { // see RanAt
+			b.Unchanged = append(b.Unchanged, c.key[:min(len(c.key), topology.MaxPrefixBytes)])
+		}
 	}
 	clear(d.cells)
 
@@ -149,6 +155,10 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		}
 		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})
 		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
+		if !cell.hasReceipt {
+			cell.hasReceipt, b.receipted = true, append(b.receipted, cell)
+			b.bytes += min(len(cell.key), topology.MaxPrefixBytes)
+		}
 	}
 	if changed = changed || keycmd.IsDelete(c.command()) && len(c.reply) > 0; changed || cell.unsure {
 		b.addResult(cell)

@@ -31,6 +31,8 @@ type cell struct {
 	row bool
 	// changed says that a command has changed the state, and hasResult that the batch writes the key.
 	changed, hasResult bool
+	// hasReceipt says that a call of the key gets one.
+	hasReceipt bool
 }
 
 // TypeOf returns the type that commands see in a record.

@@ -168,21 +168,25 @@ func (d *Decider) Handover(prefix string) (known topology.Handover) {
 	return known
 }
 
-// RanAt returns the time of the batch whose receipts a record has or may yet give, or zero.
-func RanAt(key []byte, r *mvcc.Record) stamp.Time {
+// RanAt returns the time of the batch whose receipts a record has or may yet give, if one of those is for
+// a key that passes a test and that got no result. Otherwise it returns zero.
+//
+// Receipts stay behind when a key's scope changes. So that waits until their IDs are too old, as it does for the results' tombstones.
+func RanAt(key []byte, r *mvcc.Record, passes func(key []byte) bool) stamp.Time {
 	if _, commits := mvcc.MarkOfCommit(key); commits || !keyspace.Reserved(key) {
 		return 0
 	}
-	switch class := key[len(keyspace.ReservedPrefix):]; {
-	case len(class) < 2 || class[1] >= stamp.MaxRegions:
-	case class[0] == receiptsClass:
-		return r.Version.Time
-	case class[0] == proposalClass:
-		if last := wire.ProposalHead(r.Value); last.Open {
-			return last.Time
-		}
+	class := key[len(keyspace.ReservedPrefix):]
+	if len(class) < 2 || class[1] >= stamp.MaxRegions || class[0] != receiptsClass && class[0] != proposalClass {
+		return 0
 	}
-	return 0
+	switch b := wire.DecodeProposal(r.Value); {
+	case !slices.ContainsFunc(b.Unchanged, passes) && (!b.AnyKey || len(b.Receipts) == 0):
+		return 0
+	case class[0] == proposalClass:
+		return b.Time
+	}
+	return r.Version.Time
 }
 
 // inherit takes over from region r, if that has released an epoch or is written off.

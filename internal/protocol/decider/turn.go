@@ -105,7 +105,7 @@ func (d *Decider) publish() {
 		d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)
 	}
 	receipts := d.receiptsOf(b)
-	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts}, b.Past)
+	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts, Unchanged: b.Unchanged, AnyKey: b.AnyKey}, b.Past)
 	if b.Releases {
 		d.release(b)
 	}

@@ -23,7 +23,5 @@ func (s *Replica) HaltedAt() (at stamp.Time, felt bool) {
 // Handover returns what the prefix whose scope is changing must take along from the shard. It is
 // whole once the replica is Vacant.
 func (s *Replica) Handover() topology.Handover {
-	known := s.decisions.decider.Handover(s.env.Scopes.Change.Prefix)
-	known.RanAt = s.vacancy.ranAt
-	return known
+	return s.decisions.decider.Handover(s.env.Scopes.Change.Prefix)
 }

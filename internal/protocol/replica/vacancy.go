@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/spill"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -19,7 +20,7 @@ const (
 	Vacant Vacancy = iota + 1
 	// Looking means that the search has not ended, or that a replica does not serve.
 	Looking
-	// Vacated means that no key has a value, but some have tombstones that may not be purged yet.
+	// Vacated means that no key has a value, but some have tombstones or receipts that may not be purged yet.
 	// A retry or a slow fill may still come, and the other shard would have nothing to beat it.
 	Vacated
 	// Occupied means that some key has a value, or may be about to.
@@ -40,10 +41,8 @@ type vacancy struct {
 	onDisk          spill.Walk
 	cursor          uint64
 	ended, occupied bool
-	// lapsed is the latest time at which a key of the prefix was written or expired.
+	// lapsed is the latest time at which a key of the prefix was written or expired, or an ID that it was decided for.
 	lapsed stamp.Time
-	// ranAt is the time of the last batch of decisions. A receipt does not tell its key.
-	ranAt stamp.Time
 	// unsaved says that the journal may have values of the prefix that were evicted. No eviction is
 	// journalled, so a replay would bring them back to a shard that no later write reaches.
 	// Saving says that the checkpoint under way began after the pass, and so has none of them.
@@ -133,7 +132,9 @@ func (s *vacancy) seeksOnDisk() bool {
 
 // meetKey takes one record of the pass. One that is stored may have been replaced.
 func (s *vacancy) meetKey(key []byte, r *mvcc.Record, stored bool) {
-	s.ranAt = max(s.ranAt, decider.RanAt(key, r))
+	if at := decider.RanAt(key, r, s.env.Scopes.Change.Covers); at != 0 {
+		s.lapsed = max(s.lapsed, at+nodeview.MaxLead)
+	}
 	for _, result := range decider.Unpublished(key, r) {
 		s.meetKey(result.Key, &result.Record, false)
 	}

@@ -7,11 +7,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// Handover is what the shards that a prefix leaves know of its decisions. It has no values by
-// then, but its receipts stay behind, and a hold may have been lost.
+// Handover is what the shards that a prefix leaves know of its decisions. It has no values
+// or receipts by then, but a hold may have been lost.
 type Handover struct {
-	// RanAt is the time of the last batch that has left receipts, or zero.
-	RanAt stamp.Time `json:"ran_at,omitempty"`
 	// Halts has, by the prefix of their rule, the losses that keep some of its keys from being decided.
 	Halts map[string]Halt `json:"halts,omitempty"`
 	// Now is the time of the report.
@@ -20,7 +18,7 @@ type Handover struct {
 
 // Merge adds what another replica knows.
 func (h *Handover) Merge(more Handover) {
-	h.RanAt, h.Now = max(h.RanAt, more.RanAt), max(h.Now, more.Now)
+	h.Now = max(h.Now, more.Now)
 	for prefix, halt := range more.Halts {
 		h.Note(prefix, halt)
 	}
@@ -74,7 +72,7 @@ func (h *Homes) rescoped(from RegionSet, to Scope, left Handover, m *Map) Homes 
 
 // waitsAfter returns what the keys of a rule wait for in the shards of another set.
 func (h *Homes) waitsAfter(rule *Home, left Handover, m *Map) Waits {
-	waits := Waits{FirstID: max(rule.FirstID, left.RanAt, h.AcceptedThrough(), slices.Max(h.GivenUp[:]))}
+	waits := Waits{FirstID: max(rule.FirstID, h.AcceptedThrough(), slices.Max(h.GivenUp[:]))}
 	halt, halted := left.Halts[rule.Prefix]
 	switch {
 	case halted:

@@ -69,6 +69,10 @@ type Proposal struct {
 	Since    stamp.Time
 	Results  []KeyRecord
 	Receipts []Receipt
+	// Unchanged has the first bytes of each key that gets a receipt and no result. Those of
+	// 2ca5181a have AnyKey instead, which is not stored.
+	Unchanged [][]byte
+	AnyKey    bool
 }
 
 // Succession is what each batch takes over from the one before. None of it goes back.
@@ -114,6 +118,13 @@ func (m *Proposal) walk(c *codec) {
 	sized(c, &m.Results)
 	for i := range m.Results {
 		c.record(&m.Results[i].Key, &m.Results[i].Record)
+	}
+	if m.AnyKey = m.AnyKey || c.reading && c.done(); m.AnyKey {
+		return
+	}
+	sized(c, &m.Unchanged)
+	for i := range m.Unchanged {
+		c.bytes(&m.Unchanged[i], keyspace.MaxKeyBytes)
 	}
 }
 
