@@ -48,6 +48,8 @@ type Port struct {
 	turns      socket.Turns
 	lastWarned atomic.Int64
 	soughtAt   atomic.Pointer[time.Time]
+	// verifyEvery is a field for tests.
+	verifyEvery time.Duration
 }
 
 // NewPort serves l until Close.
@@ -57,7 +59,7 @@ func NewPort(l net.Listener, cfg Config) *Port {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	p := &Port{cfg: cfg, listener: l}
+	p := &Port{cfg: cfg, listener: l, verifyEvery: verifyEvery}
 	p.self.Store(&cfg.Self)
 	go socket.Accept(l, cfg.Log, func(raw net.Conn) { go p.greet(socket.New(raw)) })
 	return p
@@ -92,10 +94,15 @@ func (p *Port) hello(kind Kind) hello {
 
 // secure makes the TLS handshake, if one is due.
 func (p *Port) secure(ctx context.Context, c *socket.Conn, side func(net.Conn, *tls.Config) *tls.Conn) error {
-	if p.cfg.TLS == nil || c.Secured() {
+	if p.cfg.TLS == nil {
 		return nil
 	}
-	return p.turns.Secure(ctx, c, side, p.cfg.TLS())
+	if !c.Secured() {
+		if err := p.turns.Secure(ctx, c, side, p.cfg.TLS()); err != nil {
+			return err
+		}
+	}
+	return p.followKeys(c)
 }
 
 // greet learns what a new connection is for, and hands it on.
