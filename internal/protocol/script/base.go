@@ -67,6 +67,9 @@ func (m *machine) protect(handler *lua.LFunction) int {
 	if m.fatal != nil {
 		m.abort(m.fatal)
 	}
+	if raised, ok := errors.AsType[*lua.ApiError](err); !ok || raised.StackTrace != untraced {
+		m.spend(traceWork)
+	}
 	cause := thrown(err)
 	m.spend(errorWork + 2*weight(cause))
 	if handler != nil {

@@ -1,7 +1,9 @@
 package script
 
 import (
+	"cmp"
 	"math"
+	"reflect"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -186,11 +188,15 @@ func (m *machine) wearOut(t *lua.LTable, holes int) *wear {
 }
 
 func (m *machine) length(t *lua.LTable) int {
-	if w := m.worn[t]; w != nil {
-		m.spend(2 * w.holes)
-	}
-	return t.Len()
+	n := t.Len()
+	m.spend(gapWork * (places(t) - n))
+	return n
 }
+
+var arrayField, _ = reflect.TypeFor[lua.LTable]().FieldByName("array")
+
+// places returns the size of a table's array. A constructor may leave any number of them empty, and the machine does not tell.
+func places(t *lua.LTable) int { return reflect.ValueOf(t).Elem().Field(arrayField.Index[0]).Len() }
 
 // next returns the entry after a key. Each walk pays once for the table's holes.
 func (m *machine) next(t *lua.LTable, key lua.LValue) (next, value lua.LValue) {
@@ -203,6 +209,9 @@ func (m *machine) next(t *lua.LTable, key lua.LValue) (next, value lua.LValue) {
 	}
 	next, value = t.Next(after)
 	m.spend(valueWork + weight(key) + weight(next))
+	if from := arrayIndex(after); from > 0 || after == lua.LNil {
+		m.spend(gapWork * max(cmp.Or(arrayIndex(next), places(t))-from-1, 0))
+	}
 	if w != nil {
 		if key == lua.LNil || key != w.walked {
 			m.spend(w.holes * holeWork)

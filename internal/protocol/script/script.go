@@ -37,8 +37,10 @@ const (
 	tableWork = 1000
 	// numberWork is for printing or parsing one.
 	numberWork = 200
-	// errorWork is for the traceback that the machine makes.
-	errorWork = 50_000
+	// gapWork is for stepping over an empty place in an array.
+	gapWork = 4
+	// errorWork is for catching an error, and traceWork for a traceback that the machine has made after all.
+	errorWork, traceWork = 50_000, 500_000
 	// machineWork is for a new machine.
 	machineWork = 15_000
 )
@@ -125,7 +127,16 @@ func (m meter) Done() <-chan struct{} {
 	return nil
 }
 
+// untraced stands for the traceback of an error, which no script can see.
+const untraced = "-"
+
+// raiseUntraced keeps the machine from making one. That takes a step for each call on the stack, tail calls included.
+func raiseUntraced(l *lua.LState) {
+	panic(&lua.ApiError{Type: lua.ApiErrorRun, Object: l.Get(-1), StackTrace: untraced})
+}
+
 func (m *machine) spend(work int) {
+	m.Panic = raiseUntraced // each protected call begins by replacing it
 	if err := m.script.Spend(work); err != nil {
 		m.abort(err)
 	}
