@@ -46,7 +46,7 @@ Every node has the authority's key already, and that ends by rotation. Any other
 
 Also from the records. Open connections followed their user's grants by its ID, and the default user's were not followed at all. A connection now keeps its password's hash, and is closed within 2 s once the keys have that no more. The ID needs no check of its own, since passwords are derived from it. `TestAConnectionEndsWithItsPassword` shows it. `TestChangesReachOpenConnections` demanded the old behaviour, and now demands the new. The cost is that an application which never rereads its password stops at the second rotation, and not at its next reconnection.
 
-Links between nodes still outlive their authority. Closing them would break every link of the cluster within a second or two, so `waypoint restart` remains the last step after a leak of `node-keys.json`.
+Links between nodes outlived their authority [for longer](links-that-outlived-their-keys.md).
 
 ## What each command needs
 

@@ -17,6 +17,6 @@
 
 **Cost.** A node keeps fewer compiled scripts: 2 to 4 MiB of programs, not of text. One that it has dropped is compiled again, unseen by its caller.
 
-**What is left.** One command is never interrupted, so the worst pattern or `PUT` still takes some tens of milliseconds. Nobody has fuzzed the interpreter for more such work.
+**What is left.** One command is never interrupted, so the worst pattern or `PUT` still takes some tens of milliseconds. [A fuzz test](fuzzing-the-interpreter.md) later found more such work.
 
 **Tests.** `TestWhatTakesLongIsCounted`, `TestATransactionPaysToCompileItsScripts`, `TestCompiledScriptsKeepWithinTheirCache`, `TestPatternsMatchAsPathsDo` and `TestAQueuedScriptCountsAsHeld`.

@@ -22,7 +22,7 @@ func TestAConnectionEndsWithItsPeersKey(t *testing.T) {
 	l := home.Listen("echo")
 	go func() {
 		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
-			go io.Copy(c, c)
+			go func() { _, _ = io.Copy(c, c) }()
 		}
 	}()
 	c := must(newPort(t, "thief", 1, leaked).Dial(t.Context(), l.Addr().String(), "echo"))
