@@ -67,10 +67,11 @@ type member struct {
 	starved uint8
 	// unheard is that of each of its replicas.
 	unheard uint8
-	// halted is what it reports as such.
-	halted []keyspace.Shard
-	starts int
-	err    error
+	// halted and haltedAt are what it reports as such.
+	halted   []keyspace.Shard
+	haltedAt stamp.Time
+	starts   int
+	err      error
 }
 
 func simulate(t *testing.T, story func(c *cluster)) {
@@ -245,7 +246,7 @@ func (m *member) Status() node.Status {
 	} else {
 		m.table = m.tables[side]
 	}
-	status.Scopes = node.ScopesStatus{Table: m.table, Version: m.table.Current().Version, Durable: true, Vacancy: replica.Vacant, Halted: m.halted}
+	status.Scopes = node.ScopesStatus{Table: m.table, Version: m.table.Current().Version, Durable: true, Vacancy: replica.Vacant, Halted: m.halted, HaltedAt: m.haltedAt}
 	for shard, g := range m.view.Regions[m.id.Region()].Groups {
 		if _, claim, ok := g.Find(m.id); ok {
 			serving := time.Since(m.claims[[2]int{shard, int(claim.Grant)}]) >= copyTime && (!m.empty || claim.Grant > 1)

@@ -88,7 +88,9 @@ func TestRetirementMovesNoHomeIntoAHalt(t *testing.T) {
 		c.locked(func() { heir.halted = []keyspace.Shard{0} })
 		c.refused(heir.admin().RetireRegion(c.Context(), "a"), "home resume")
 		c.expect("the rule", heir.homeOf("seat"), topology.Home{})
-		c.locked(func() { heir.halted = nil })
+		c.locked(func() { heir.halted, heir.haltedAt = nil, 1 }) // as in a region that was restored, and is no home
+		c.refused(heir.admin().RetireRegion(c.Context(), "a"), "home resume")
+		c.locked(func() { heir.haltedAt = 0 })
 		c.must(heir.admin().RetireRegion(c.Context(), "a"))
 	})
 }

@@ -241,3 +241,16 @@ func TestNoErrorShowsAPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStringWaitsForTheCollectionsOfItsPage(t *testing.T) {
+	t.Parallel()
+	s := startSource(t)
+	for i := range 20 {
+		s.Do("HSET", fmt.Sprint("cart:", i), "bags", "1")
+		s.Do("SET", fmt.Sprint("fare:", i), "399")
+	}
+	var order strings.Builder
+	if _, err := keysOf(t, s.url, func(key string) { order.WriteByte(key[0]) }); err != nil || order.String() != strings.Repeat("f", 20)+strings.Repeat("c", 20) {
+		t.Errorf("they came in the order %s: %v", &order, err)
+	}
+}

@@ -53,13 +53,13 @@ func (p *primary) readAll(ctx context.Context, keys []Row, sink Sink) error {
 }
 
 // read asks for the values' sizes first, so that it never fetches much at once. It calls other with
-// each key that is not a string.
+// each key that is not a string. Those come last, since they are slow and a string's ticket may be waiting.
 func (p *primary) read(ctx context.Context, keys []Row, sink timedSink, other func(key string) error) error {
 	var commands []valkey.Completed
 	for i := range keys {
 		commands = append(commands, p.server.B().Strlen().Key(keys[i].Key).Build())
 	}
-	var page []string
+	var page, others []string
 	var bytes int64
 	for i, reply := range p.do(ctx, commands...) {
 		size, err := reply.AsInt64()
@@ -69,9 +69,7 @@ func (p *primary) read(ctx context.Context, keys []Row, sink timedSink, other fu
 		case size > keyspace.MaxValueBytes || !fits(&keys[i]):
 			p.leaveOut(key)
 		case refusedAs(err, "WRONGTYPE"):
-			if err := other(key); err != nil {
-				return err
-			}
+			others = append(others, key)
 		case err != nil:
 			return err
 		default:
@@ -84,7 +82,15 @@ func (p *primary) read(ctx context.Context, keys []Row, sink timedSink, other fu
 			page, bytes = page[:0], 0
 		}
 	}
-	return p.fetch(ctx, keycmd.String, page, sink)
+	if err := p.fetch(ctx, keycmd.String, page, sink); err != nil {
+		return err
+	}
+	for _, key := range others {
+		if err := other(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *primary) fetch(ctx context.Context, t keycmd.Type, keys []string, sink timedSink) (err error) {

@@ -154,7 +154,7 @@ func (a *Admin) vacate(ctx context.Context, s *control.State) error {
 	return a.sayHalts(ctx)
 }
 
-// checkHeirs refuses to give a region's homes to one whose status shows a halt.
+// checkHeirs refuses to give a region's homes to one that is halted, even if it has had nothing to decide.
 func (a *Admin) checkHeirs(ctx context.Context, m *topology.Map, vacate topology.HomeChange) error {
 	next, err := m.Scopes.ProposeHomes(vacate, m)
 	if err != nil {
@@ -165,7 +165,9 @@ func (a *Admin) checkHeirs(ctx context.Context, m *topology.Map, vacate topology
 		inherits := slices.ContainsFunc(m.Scopes.LatestHomes().Rules(m), func(rule topology.Home) bool {
 			return rule.Region == vacate.Region && next.LatestHomes().Of(rule.Set, rule.Prefix, m).Region == r.Index
 		})
-		if err == nil && inherits && r.any(func(node *control.Report) bool { return len(node.Vitals.Scopes.Halted) > 0 }) {
+		if err == nil && inherits && r.any(func(node *control.Report) bool {
+			return node.Vitals.Scopes.HaltedAt != 0 || len(node.Vitals.Scopes.Halted) > 0
+		}) {
 			return control.RefusedError(fmt.Sprintf("its homes would move to %q, whose decisions are halted; once the longest hold has ended, run `waypoint home resume` first", r.Name))
 		}
 	}

@@ -154,3 +154,10 @@ func BenchmarkHandover(b *testing.B) {
 		})
 	}
 }
+
+// Only a replay finds the hints that such a node has taken for values.
+func TestTheMemoryOf2ca5181aIsNotTakenOver(t *testing.T) {
+	if Layout() == "f832f52080f74390" {
+		t.Error("the layout is that of 2ca5181a")
+	}
+}
