@@ -68,10 +68,10 @@ func (w *world) showsOrRefuses(machines []*machine, s session, wrote []int, refu
 	}
 }
 
-// No other aggregator can tell it that its own group is not down.
-func TestAShardThatAnAggregatorPassedBehindACutAwaitsTheOperator(t *testing.T) {
-	lossyRetirement(t, []int{6, 3}, retiring, func(w *world) (session, []int) {
-		return w.loseRegionUnheardBy(w.regions[0][:3])
+// The other aggregators' word that its own group is not down comes by way of another group's nodes.
+func TestAnAggregatorThatIsCutFromTheOtherTwoLosesNoValue(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, retiring, func(w *world) {
+		w.keepsItsOwn(w.loseRegionUnheardBy(w.regions[0][:3]))
 	})
 }
 
@@ -90,14 +90,14 @@ func TestAGroupThatWasDownAsARegionDiedAwaitsTheOperator(t *testing.T) {
 	})
 }
 
-// No aggregator hears every group, so none vouches for the one that is only cut from the first.
-func TestAGroupThatWasPassedWhileAnotherWasDownAwaitsTheOperator(t *testing.T) {
+// No aggregator hears every group, so the word must be for each.
+func TestAnAggregatorThatIsCutFromOneGroupWhileAnotherIsDownLosesNoneOfItsValues(t *testing.T) {
 	threeGroups := func(p *plan) { retiring(p); p.shards = 3 }
-	lossyRetirement(t, []int{9, 3}, threeGroups, func(w *world) (session, []int) {
+	direct(t, Chaos, []int{9, 3}, threeGroups, func(w *world) {
+		const unfedKey = 1
 		home := w.regions[0]
 		unfed, down := home[3:6], home[6:]
 		w.runFor(second)
-		resident, wrote := w.writeAll(unfed[1])
 		mend := w.cutBetween(home[:1], unfed)
 		stopAll(down)
 		w.runFor(4 * second)
@@ -106,8 +106,18 @@ func TestAGroupThatWasPassedWhileAnotherWasDownAwaitsTheOperator(t *testing.T) {
 		w.stopLastRegion()
 		mend()
 		w.runFor(second)
+		resident := w.set(unfed[1], unfedKey, newSession())
 		startAll(down)
-		return resident, wrote
+		w.lostRegion, w.control.away = 1<<1, true // the group that was down awaits the operator
+		w.retire()
+		w.runFor(2 * sealWithin)
+		if slices.ContainsFunc(unfed, (*machine).awaitsAcceptance) {
+			w.failf("a group that was never down awaits the operator")
+		}
+		w.shows(w.get(unfed[1], unfedKey, resident), w.lastWrite())
+		w.control.away = false
+		w.mayLoseEveryWrite()
+		w.runFor(sealWithin)
 	})
 }
 

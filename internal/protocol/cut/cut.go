@@ -6,7 +6,7 @@
 package cut
 
 import (
-	"slices"
+	"math"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -21,7 +21,7 @@ const (
 	maxStep = 100 * stamp.Millisecond
 	// DeafAfter is how long an aggregator that hears no neighbour is given its own node's reports.
 	DeafAfter = outAfter / 4
-	// lately is how old a report may be for HearsAll. Another aggregator takes it to be
+	// lately is how old a report may be for Heard. Another aggregator takes it to be
 	// hearsayAge old, which is more, so that it does not pass the word back.
 	lately     = outAfter * 2 / 5
 	hearsayAge = outAfter / 2
@@ -75,22 +75,32 @@ func (a *Aggregator) Add(m *wire.Reach, mono stamp.Time) {
 			s.starved, s.heard = m.Starved, a.listened
 		}
 	}
+	a.HeardElsewhere(m.Heard)
 	a.gap.Merge(&m.Gap)
 	a.outages.add(&m.Refused, a.listened)
 }
 
-// HearsAll reports whether every group has lately been reported, as of a monotonic time.
-func (a *Aggregator) HearsAll(mono stamp.Time) bool {
+// Heard returns, as of a monotonic time, which groups have lately been reported. Groups share
+// the bits in turn, and a bit is set only if that holds for all that have it.
+func (a *Aggregator) Heard(mono stamp.Time) uint64 {
+	var all, silent uint64
 	since := max(a.listened+mono-a.lastAt-lately, 0)
-	return !slices.ContainsFunc(a.shards, func(s shard) bool { return s.heard <= since })
+	for i := range a.shards {
+		if all |= bitOf(i); a.shards[i].heard <= since {
+			silent |= bitOf(i)
+		}
+	}
+	return all &^ silent
 }
 
-// HeardElsewhere takes another aggregator's word that it HearsAll. A group that is silent
-// here is then neither out nor left behind, and the cut is left to that one.
-func (a *Aggregator) HeardElsewhere() {
+func bitOf(shard int) uint64 { return 1 << (shard % 64) }
+
+// HeardElsewhere takes another aggregator's word of what it has Heard. Such a group, if it is
+// silent here, is then neither out nor left behind, and the cut is left to that one.
+func (a *Aggregator) HeardElsewhere(groups uint64) {
 	at := a.listened - hearsayAge
-	for i := range a.shards {
-		if s := &a.shards[i]; s.heard < at {
+	for i := 0; groups != 0 && i < len(a.shards); i++ {
+		if s := &a.shards[i]; s.heard < at && groups&bitOf(i) != 0 {
 			s.heard = at
 			for r := range s.keptUp {
 				s.keptUp[r] = a.listened
@@ -102,7 +112,7 @@ func (a *Aggregator) HeardElsewhere() {
 // AwaitFounders takes word that the region is new. Its groups are not out just because they have yet to start.
 func (a *Aggregator) AwaitFounders() {
 	if a.listened < foundingTakes {
-		a.HeardElsewhere()
+		a.HeardElsewhere(math.MaxUint64)
 	}
 }
 

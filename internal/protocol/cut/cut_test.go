@@ -103,15 +103,15 @@ func TestNoGroupIsLeftOutForARetiredRegion(t *testing.T) {
 
 func TestAGroupIsLeftOutOnlyOnceNoAggregatorHearsIt(t *testing.T) {
 	r := newRegion()
-	if !r.HearsAll(r.now) || r.HearsAll(r.now+lately) || NewAggregator(2).HearsAll(0) {
+	if r.Heard(r.now) != 0b11 || r.Heard(r.now+lately) != 0 || NewAggregator(2).Heard(0) != 0 {
 		t.Fatal("only an aggregator with recent reports may vouch for the groups")
 	}
 	r.run(func() {
 		r.report(0, r.now, wire.Reach{})
-		r.HeardElsewhere()
+		r.HeardElsewhere(0b11)
 	})
 	r.expect(t, start)
-	if r.HearsAll(r.now) {
+	if r.Heard(r.now) != 0b01 {
 		t.Fatal("it passes on another's word")
 	}
 	r.run(func() { r.report(0, r.now, wire.Reach{}) })

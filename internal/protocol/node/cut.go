@@ -29,6 +29,9 @@ type regionalCut struct {
 	reach                   wire.Reach
 	cutMessage              wire.Cut
 	endings                 endings
+	// word is what aggregators have said that they hear, since the last report. An
+	// aggregator that is cut from the other two has it only by way of other nodes.
+	word uint64
 }
 
 func (n *regionalCut) reportReach() {
@@ -44,7 +47,7 @@ func (n *regionalCut) reportReach() {
 	}
 	n.cutMessage = n.describeCut()
 	if n.aggregator != nil {
-		n.cutMessage.Risen, n.cutMessage.HearsAll = n.aggregator.TakeRisen(), n.aggregator.HearsAll(n.env.Mono)
+		n.cutMessage.Risen, n.cutMessage.Heard = n.aggregator.TakeRisen(), n.aggregator.Heard(n.env.Mono)
 	}
 	for _, p := range n.partners {
 		n.send(p, 0, &n.cutMessage)
@@ -73,6 +76,7 @@ func (n *regionalCut) reportReach() {
 		n.tell(aggregators[i%topology.Replicas], true)
 		n.tell(aggregators[(i+1)%topology.Replicas], true)
 	}
+	n.word = 0
 }
 
 // gatherReach sums up the groups in which this node has replica i, and which are
@@ -96,7 +100,7 @@ func (n *regionalCut) gatherReach(i int, starved uint8) {
 }
 
 func (n *regionalCut) tell(aggregator topology.Replica, listen bool) {
-	n.reach.Listen = listen
+	n.reach.Listen, n.reach.Heard = listen, n.word
 	for _, id := range [...]topology.NodeID{aggregator.Holder.Node, aggregator.Next.Node} {
 		if id == n.env.Self {
 			n.onReach(n.self, &n.reach)
@@ -150,6 +154,7 @@ func (n *regionalCut) publishCut() {
 		return
 	}
 	n.published, n.publishedAt = n.cutMessage, n.env.Mono
+	n.cutMessage.Heard = n.aggregator.Heard(n.env.Mono)
 	n.tellAbroad()
 	n.listeners = slices.DeleteFunc(n.listeners, func(p *peer) bool {
 		if n.env.Mono-p.listenedAt > stamp.Second {
@@ -176,8 +181,8 @@ func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
 	if m.Query && (!m.Cut.Covers(&n.env.Cut) || !m.Hold.Covers(&n.env.Hold.At)) {
 		n.sendCut(from, false)
 	}
-	if m.HearsAll && n.aggregator != nil {
-		n.aggregator.HeardElsewhere()
+	if n.word |= m.Heard; n.aggregator != nil {
+		n.aggregator.HeardElsewhere(m.Heard)
 	}
 	n.env.Cut.Merge(&m.Cut)
 	n.hearHold(m)
