@@ -16,7 +16,7 @@ func TestNoMarkIsDroppedWhenRegionsMeet(t *testing.T) {
 	for _, regions := range []int{3, stamp.MaxRegions} {
 		s, _ := activeReplica()
 		for r := range regions {
-			s.env.Map.Regions[r] = &topology.Region{}
+			s.env.Map.Regions[r], s.origins[r].far.Watermark[s.home] = &topology.Region{}, start
 		}
 		marks := 0
 		mark := func(origin stamp.Region) {
@@ -40,22 +40,23 @@ func TestNoMarkIsDroppedWhenRegionsMeet(t *testing.T) {
 
 // Each region takes its share by the map that it has. Those that were added have the later maps.
 func TestNoMarkIsDroppedWhenRegionsAreAddedBehindACut(t *testing.T) {
-	takenBy := func(regions int) int {
+	takenBy := func(regions, knownTo int) int {
 		s, _ := activeReplica()
 		for r := range regions {
 			s.env.Map.Regions[r] = &topology.Region{}
 		}
+		for r := range knownTo {
+			s.origins[r].far.Watermark[s.home] = start
+		}
 		most, spare := s.versions.markLimits()
 		return most + spare + topology.Replicas
 	}
-	for regions := 1; regions < stamp.MaxRegions; regions++ {
-		if marks := regions*takenBy(regions) + takenBy(regions+1); marks > mvcc.MaxMarks {
-			t.Errorf("%d regions and a new one take %d marks", regions, marks)
+	for old := 1; old < stamp.MaxRegions; old++ {
+		marks := old * takenBy(old, old)
+		for all := old + 1; all <= stamp.MaxRegions; all++ {
+			if marks += takenBy(all, all-1); marks > mvcc.MaxMarks {
+				t.Errorf("%d regions and %d new ones take %d marks", old, all-old, marks)
+			}
 		}
 	}
-	t.Run("expected to fail with two new ones", func(t *testing.T) {
-		if marks := 2*takenBy(2) + takenBy(3) + takenBy(4); marks <= mvcc.MaxMarks {
-			t.Error("this passes now, so make it an ordinary test")
-		}
-	})
 }
