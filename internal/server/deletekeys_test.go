@@ -1,0 +1,70 @@
+package server
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/runtime/host"
+)
+
+// unhurried is a node that takes a millisecond over each call, where the fake clock would give it none.
+type unhurried struct{ Backend }
+
+func (u unhurried) Submit(calls []*host.Call, _ bool) (anyReady bool) {
+	for i := range calls {
+		time.Sleep(time.Millisecond)
+		anyReady = u.Backend.Submit(calls[i:i+1], false) || anyReady
+	}
+	return anyReady
+}
+
+func TestNoReaderSeesPartOfADeleteOfSeveralKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startVirtual(t)
+		backend := &c.servers[0].host
+		backend.Store(new(Backend(unhurried{*backend.Load()})))
+		set, del, exists := []string{"MSET"}, []string{"DEL", "absent", "seat:0"}, []string{"EXISTS"}
+		const keys = 12
+		for i := range keys {
+			key := fmt.Sprint("seat:", i)
+			set, del, exists = append(set, key, "ada"), append(del, key), append(exists, key)
+		}
+		end := time.Now().Add(300 * time.Millisecond)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for region := range c.servers {
+			reader := c.connect(region)
+			readers.Go(func() {
+				for time.Now().Before(end) {
+					if got := exchange(t, reader, exists)[0]; got.Err() != nil || got.Int%keys != 0 {
+						t.Errorf("in region %d, a reader found %d of %d keys (%v)", region, got.Int, keys, got.Err())
+						return
+					}
+				}
+			})
+		}
+		for writer := c.connect(0); time.Now().Before(end); time.Sleep(3 * time.Millisecond) {
+			exchange(t, writer, set)
+			if got := exchange(t, writer, del)[0]; got.Int != keys {
+				t.Fatalf("the delete gave %+v", got)
+			}
+		}
+	})
+}
+
+// Each region must answer without the other, as in a cut. See journal/what-a-delete-counts.md.
+func TestOnlyOneOfTwoDeletesCountsAKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startVirtual(t)
+		near, far, del := c.connect(0), c.connect(1), []string{"DEL", "job"}
+		exchange(t, near, []string{"SET", "job", "ada"})
+		time.Sleep(time.Second)
+		if counted := exchange(t, near, del)[0].Int + exchange(t, far, del)[0].Int; counted != 2 {
+			t.Errorf("they counted %d; if this passes now, make it an ordinary test", counted)
+		}
+		t.Log("expected to fail, for the known issue \"two deletes count one key\"")
+	})
+}
