@@ -62,21 +62,15 @@ func (g *Gateway) startSnapshot(l *look) {
 	g.startRound(l.Op, wire.Snapshot)
 }
 
-// retake begins a snapshot again, at the later view or time that some replica demanded. If
-// both are the same, it is sent only at the next tick: this node's own replica would otherwise
+// retake begins a snapshot again, at the later view that some replica demanded. If that
+// and the time are the same, it is sent only at the next tick: this node's own replica would otherwise
 // answer alike without end.
 func (l *look) retake(g *Gateway) {
 	req, queued := &l.request, len(g.ready)
 	view, now := req.Cut, req.Now
 	g.counts.SnapshotRetries++
-	if req.Read.Lasting && !l.viewRefused {
-		// Only a later time was demanded, for a version that is ahead of the clock. A trip to
-		// another region later, a new view of a busy key would have another such version.
-		l.picked = true
-	} else {
-		req.Cut.Merge(&l.past)
-	}
-	req.Now, req.Read.Lasting = max(req.Now, l.now), l.Far
+	req.Cut.Merge(&l.past)
+	req.Read.Lasting = l.Far
 	// A view that waits for long falls behind the replicas' history, and is raised. The
 	// same wait then goes on in the next round, so its time does not begin again.
 	waitEnds := l.waitEnds()

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -137,7 +139,7 @@ func (g *Gateway) resolveMarks(l *look) bool {
 	}
 	verb, asked := l.request.Verb, len(l.commits) > 0
 	if verb == wire.Snapshot && !slices.ContainsFunc(l.marks, func(m wire.KeyMark) bool { return !g.askedFor(l, m) }) {
-		l.overlay()
+		l.overlay(g.home)
 		return true
 	}
 	g.askForCommits(l)
@@ -179,7 +181,7 @@ func (g *Gateway) peekAtCommits(l *look) {
 }
 
 // overlay gives each marked key the value of its highest mark that has committed.
-func (l *look) overlay() {
+func (l *look) overlay(home stamp.Region) {
 	decoded := map[*commitLookup][]Change{}
 	for _, m := range l.marks { // each key's are in ascending order
 		commit, result := l.commitOf(m.Mark), &l.Results[m.Key]
@@ -199,6 +201,10 @@ func (l *look) overlay() {
 			continue
 		}
 		l.show(result, l.Keys[m.Key], record)
+		// A slower node must not show a value that has just been seen to expire; see readrule/expiry.go.
+		if now := l.request.Now; record.Expires <= now && record.Expires > max(l.Token.Cut.Max(), l.past.Max(), now-nodeview.MaxLead) {
+			l.past.Raise(home, max(record.Expires, l.request.Cut[home]))
+		}
 		if l.is(writes) {
 			l.unapplied = &atomicWrite{mark: m.Mark, changes: []Change{change}}
 		}

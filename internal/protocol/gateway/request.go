@@ -32,7 +32,8 @@ func (g *Gateway) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 		}
 	}
 	req.Cut, req.Era, req.Visited = t.Cut, 0, t.Visited
-	req.Now = max(t.Now, g.env.Now) // the replica's clock may have yet to follow a leap of this one
+	// The replica's clock may have yet to follow a leap of this one. For the cut, see readrule/expiry.go.
+	req.Now = max(t.Cut.Max(), g.env.Now)
 	if t.Era == g.env.Era {
 		req.Era = t.Era
 	}
@@ -63,7 +64,7 @@ func (g *Gateway) coverToken(t *token.Token, req *wire.Request) (until stamp.Vec
 	req.Read.TokenCut = t.Cut
 	g.env.Clamp(&req.Cut)
 	req.Cut.Merge(&t.Cut)
-	req.Now = max(req.Now, t.Now, g.env.Now, req.Cut.Max())
+	req.Now = max(req.Now, g.env.Now, req.Cut.Max())
 	for r := range until {
 		until[r] = req.Now
 	}

@@ -79,6 +79,8 @@ func (*onlooker) StandIn(*mvcc.Entry) *mvcc.Entry { return nil }
 // CameByCopy cannot tell such an entry from one that was logged after the standing was taken.
 func (*onlooker) CameByCopy(*mvcc.Entry) bool { return false }
 
+func (*onlooker) MayGive(stamp.Time) bool { return false }
+
 func (o *onlooker) MayBeRefused(t stamp.Time) bool {
 	o.early = o.early || t <= o.st.Undoubted.From || t > o.st.Undoubted.To
 	return false

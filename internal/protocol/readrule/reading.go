@@ -28,6 +28,8 @@ type Reading struct {
 	bytes int
 	// early says that the reply shows an entry which it may not show yet.
 	early bool
+	// raise, unless zero, is the local time that a snapshot's view must reach; see expiry.go.
+	raise stamp.Time
 }
 
 // Key is what a read has found of one key.
@@ -59,7 +61,7 @@ func (rd *Reading) Begin(id uint64, outcome wire.Outcome) *wire.Reply {
 
 // Open picks the view for a token that recovery has let pass.
 func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Request) Opening {
-	rd.st, rd.keys, rd.owner, rd.req, rd.bytes, rd.early = st, keys, owner, req, 0, false
+	rd.st, rd.keys, rd.owner, rd.req, rd.bytes, rd.early, rd.raise = st, keys, owner, req, 0, false, 0
 	rd.Shown, rd.Need = st.Unvetted, Needs(&st.Gap, &req.Cut)
 	if st.liftsPastCut(&req.Cut) {
 		return Wait
@@ -107,8 +109,8 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	if r := &k.Record; mvcc.Live(r, rd.Now) && !mvcc.Predates(r, rd.st.HidesBelow) {
 		k.Value = wire.Value{Found: true, Bytes: r.Value, Packed: r.Packed, Type: r.Type, Expires: r.Expires}
 	} else {
-		// A key that was seen to have expired never comes back.
-		k.Value, reply.Now = wire.Value{Type: r.Type}, max(reply.Now, min(r.Expires, rd.Now))
+		k.Value = wire.Value{Type: r.Type}
+		rd.showEnd(hash, key)
 	}
 	marked := !rd.req.Read.Blind && rd.showMarks(hash, key)
 	// A fresh read may show a write before the view has its past from other regions. So only
@@ -171,9 +173,9 @@ func (rd *Reading) Close() bool {
 	if reply.Outcome == wire.TooLarge {
 		return true
 	}
-	if rd.req.Verb == wire.Snapshot && reply.Now > rd.Now {
-		// Its writer may have seen another key expire by then.
+	if rd.raise != 0 {
 		reply.Outcome, reply.Past, reply.Values = wire.Raise, stamp.Vector{}, reply.Values[:0]
+		reply.Past[rd.st.Home] = rd.raise
 	}
 	return !rd.early
 }

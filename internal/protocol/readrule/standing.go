@@ -76,6 +76,9 @@ type Owner interface {
 	CameByCopy(e *mvcc.Entry) bool
 	// MayBeRefused reports whether some group of this region may refuse a local time.
 	MayBeRefused(t stamp.Time) bool
+	// MayGive reports whether the journal shows a local time that the watermark covers, as it
+	// must before a token takes that on. It sees that it soon will.
+	MayGive(t stamp.Time) bool
 }
 
 // Needs returns what the watermark must cover before a token's cut can be read at.

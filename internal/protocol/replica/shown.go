@@ -24,3 +24,9 @@ func (s *journal) diskShows(t stamp.Time) bool {
 	}
 	return false
 }
+
+// MayGive is for the deadline of a value that a read has found expired.
+func (o *owner) MayGive(t stamp.Time) bool {
+	o.journal.coverGiven(t)
+	return o.journal.diskShows(t)
+}
