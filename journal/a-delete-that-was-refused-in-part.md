@@ -11,3 +11,5 @@
 **Tests.** `TestADeleteThatGetsERRHasDeletedNothing` and `TestADeleteThatIsRefusedInPartSaysSo`.
 
 **Cost.** None.
+
+A `DEL` now [tries one atomic write first](what-a-delete-counts.md), and deletes its keys side by side only if that is refused.

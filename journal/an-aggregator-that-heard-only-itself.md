@@ -24,8 +24,12 @@ An aggregator that heard the rest of its region passed that group after a second
 
 A flag in the peer protocol. An independent test, by a model, found another cost: a group that is cut from a far region and from two aggregators holds back that region's writes on all shards, until the cut heals.
 
-## Open
+## One that was cut from the other two
 
-That fix does not reach an aggregator that is cut from the other two, and still hears other groups. It passes its own. `TestAnAggregatorThatIsCutFromTheOtherTwoLosesNoValue` shows the loss, as an expected failure. The same holds for one that is cut from a group while another group is down, since the word is for all groups at once. `TestAnAggregatorThatIsCutFromOneGroupWhileAnotherIsDownLosesNoValue` shows that in 20 of 20 timings. With either fault alone, it passed in 6 of 6.
+That fix did not reach an aggregator that is cut from the other two, and still hears other groups: it passed its own. Nor did it reach one that is cut from a group while another group is down, since the word was for all groups at once. Waiting for the other two would stall the cut whenever they are really down.
 
-Waiting for the other two would stall the cut whenever they are really down. Other nodes could pass the word on, with a bit for each group. We did not build that.
+So the word now has a bit for each group, and goes to every node that listens for the cut. A node passes it on once, in its next report. An aggregator vouches only for what it has heard itself, so a group that is down is passed as soon as before.
+
+`TestAnAggregatorThatIsCutFromTheOtherTwoLosesNoValue` fails if nodes pass nothing on, and `TestAnAggregatorThatIsCutFromOneGroupWhileAnotherIsDownLosesNoneOfItsValues` if the word is for all groups. They replace two stories in which the shard had to await the operator. It costs up to 10 bytes in each report and each cut.
+
+**What stays.** Beyond 64 shards, groups share bits, so one that is down hides the word for a few others. And a group that no aggregator hears is passed, since it cannot be told from one that is down.

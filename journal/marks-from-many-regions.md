@@ -26,4 +26,12 @@ A key with failed writes slows down sooner in a large cluster: from 510 open mar
 
 Two regions that had not heard of a new one each took half of the room, and the new one took a third more. So the room is now divided as if there were one region more. That cost a third of the marks with two regions, and nothing with one. `TestNoMarkIsDroppedWhenRegionsAreAddedBehindACut` fails without it.
 
-Two regions that are added behind the same cut can still pass the bound. Dividing by the most regions that there can be would end that, but every cluster's hot keys would then slow down from 190 open marks. It was not built.
+## Several regions that are added behind a cut
+
+Two that were added behind the same cut could still pass the bound.
+
+**Tried first:** dividing by the most regions that there can be. Hot keys then slowed down from 190 open marks in every cluster, and `TestABurstOfAtomicWritesToOneKeyGetsThrough` had its 65th write refused.
+
+**Fix.** A replica takes only a twentieth of the room until every other region has reported having its region's writes. The regions for which that holds all know of each other, so k of them leave one share of k + 1. The others are at most 8 − k, and (k + 1)(8 − k) is at most 20. The same test now tries every number of old and new regions.
+
+**Cost.** A replica that has started behind a cut, or while a counterpart is down, takes the small share too. A hot key there slows down from 75 open marks.

@@ -83,6 +83,11 @@ func TestATwinStaysAMissOnceNoRecordHasItsRowAndIsThenLoadedAgain(t *testing.T) 
 	if len(cancelled.Value)+len(freed.Value) > 0 || miss.Flags != Dead|Filled || miss.Version != hit.Version {
 		t.Fatalf("%s and %s give %s", outcome(&cancelled), outcome(&freed), outcome(&miss))
 	}
+	t.Run("expected to fail: replicas agree whether they had freed the twin or not", func(t *testing.T) {
+		if outcome(&miss) == outcome(&hit) {
+			t.Error("this passes now, so make it an ordinary test")
+		}
+	})
 	sawRival.Version = miss.Version
 	again := fill(3, own+1, sawRival)
 	for _, r := range []Record{join(miss, again), join(hit, again)} {

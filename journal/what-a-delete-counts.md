@@ -1,0 +1,27 @@
+# What a delete takes, and what it counts
+
+**Found by** reading, by a model. These were stated limits.
+
+## A reader saw part of a `DEL`
+
+**How it showed.** One connection sent `MSET` and `DEL` of twelve keys in turn, with no fault. Another's `EXISTS` found ten of them.
+
+**Cause.** Each key was deleted by a write of its own.
+
+**Fix.** Several keys are deleted by one atomic write, as a pipeline of deletes already was. If that is refused and can have no effect, they are deleted side by side as before. So keys of different scopes still work, and a shard that is out keeps no other key's old value. After `TIMEOUT` some keys may therefore still be left. A transaction never falls back.
+
+**Cost.** Such a `DEL` takes two more rounds of writes, and one more wait while a shard is out. If it times out after its first mark, it may have deleted none of its keys, where it used to delete some.
+
+**Test.** `TestNoReaderSeesPartOfADeleteOfSeveralKeys`.
+
+## Two deletes count one key
+
+No fix keeps `DEL` local. Cut two regions apart, and delete one key in each. Each must answer, and sees just what it would if it had the only delete, when 1 is the only right count. With no cut, the same holds unless one of them waits for the other region. Within a region, two replicas would have to agree on which delete came first, and that is a decision. `GETDEL` is one. `TestOnlyOneOfTwoDeletesCountsAKey` is an expected failure.
+
+## A change of TTL deletes what its replica had evicted
+
+The replica has no value to give a new TTL. It can leave the others' copies alone, which lets them outlive an `EXPIRE` that shortened their life. It can send the deadline without the value, which was [built three times](an-expiry-of-an-evicted-key.md) and failed each time. Or it can [delete them](a-ttl-change-that-finds-nothing.md), which the manual promises, and which makes its reply of 0 true. That stays.
+
+## `DBSIZE`
+
+It counts an expired key until that is freed, as Redis does. It also omits writes that wait on a full node's disk. To count those, a replica would have to read them all and look up each key, for every call. To refuse would take the figure away just when an operator needs it. Neither was built, and `TestACountIncludesTheWritesThatWaitOnDisk` is an expected failure.
