@@ -13,8 +13,8 @@ import (
 // A write may be sent more than once. If one copy is refused while another may have taken
 // effect, the error is ErrTryAgain or plain ErrBusy, whatever the refusal was.
 var (
-	// ErrTryAgain means that a partition allowed no right answer for as long as
-	// the call retried. A write may or may not have taken effect.
+	// ErrTryAgain means that a partition, or replicas that are down, allowed no right
+	// answer for as long as the call retried. A write may or may not have taken effect.
 	ErrTryAgain = errors.New("waypoint: TRYAGAIN")
 	// ErrBusy means that the load stayed beyond capacity for as long as the
 	// call retried. A write may or may not have taken effect.

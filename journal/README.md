@@ -287,6 +287,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [checking-with-relays](checking-with-relays.md) | the promises while relays fail, and a late read that was no stall | open |
 | [checking-scopes](checking-scopes.md) | scoped keys in the independent record, and the faults that it catches | open |
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
+| [where-the-documents-disagreed](where-the-documents-disagreed.md) | which of two promises stands, in twenty places | current |
 | [final-check](final-check.md) | independent checks of the promises | current |
 | [checking-decisions-and-barriers](checking-decisions-and-barriers.md) | each promise, how it was checked from outside, and which were not | current |
 | [checks-after-the-last-fix](checks-after-the-last-fix.md) | the record, sweeps, upgrades and soak on the last code | current |

@@ -12,7 +12,7 @@ type safeToStopCmd struct {
 }
 
 func (*safeToStopCmd) Help() string {
-	return `The exit status is 0 if every group of these nodes keeps two replicas serving without them. Nothing is reserved, so let one script at a time stop nodes.`
+	return `The exit status is 0 if every group of these nodes keeps two other replicas that serve and hear each other. Nothing is reserved, so let one script at a time stop nodes.`
 }
 
 func (c *safeToStopCmd) Run(ctx context.Context) error {

@@ -142,6 +142,9 @@ func (d *daemon) checkSuccessor(ctx context.Context, together bool) error {
 	if !together && next.OldestPeerProtocol > link.Version {
 		return fmt.Errorf("release %s cannot talk to this one; to change to it, give every node that binary, and add --together", next.Version)
 	}
+	if together && d.movesPeerPort(&next) {
+		return errors.New("its address for other nodes would change, and with --together they might not find it; make that change by a restart without --together")
+	}
 	d.successorInherits.Store(slab.CanShare && next.MemoryLayout == keep.Layout())
 	return cmp.Or(d.checkPorts(ctx, &next), d.checkJoin(ctx, &next))
 }

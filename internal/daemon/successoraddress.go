@@ -52,6 +52,11 @@ func (d *daemon) checkPorts(ctx context.Context, next *Summary) error {
 	return nil
 }
 
+func (d *daemon) movesPeerPort(next *Summary) bool {
+	const peers = 1
+	return next.Listen[peers] != d.cfg.PeerListen || next.Advertised[peers] != d.cfg.advertised()[peers]
+}
+
 // checkNotAnotherPort refuses an address for port i that leads to another of this node's ports,
 // where a call would succeed.
 func (d *daemon) checkNotAnotherPort(next *Summary, i int) error {

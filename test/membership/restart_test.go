@@ -58,6 +58,8 @@ func TestRestartChecksTheBinaryAndSettings(t *testing.T) {
 		write(config, text)
 		r.refuses(want, "restart")
 	}
+	write(config, good+"advertise-peer = 'localhost:1'")
+	r.refuses("might not find it", "restart", "--together")
 	write(config, good)
 	r.must(os.Rename(binary, binary+".old"))
 	r.refuses("no such file", "restart", name)

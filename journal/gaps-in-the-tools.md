@@ -1,4 +1,4 @@
-# Three gaps in the fixes of the operator's tools
+# Gaps in the fixes of the operator's tools
 
 **Found by** an independent model testing the operator's tools, on real processes.
 
@@ -7,8 +7,8 @@
 | After `restart --together` from 2ca5181a, old `SetRow`s stayed values, and read-through calls gave an old row. | They become hints again only in a replay, and the new process took over the old one's memory. | The layout's number is raised. | That upgrade replays each journal. | `TestTheMemoryOf2ca5181aIsNotTakenOver` |
 | A planned retirement moved the home into a region that had been restored, and every decision halted. | The check looked only at halts that status shows, and a region that is no home shows none. | It looks at every halt of the heir. | A cluster that makes no decisions may need `home resume` before a retirement. | `TestRetirementMovesNoHomeIntoAHalt` |
 | A migration of 3,400 hashes and 400 strings, 10 ms away, failed with `BADID`. | A batch took its strings' tickets, and then copied its collections one at a time for over a minute. | Strings come first. | None. | `TestNoStringWaitsForTheCollectionsOfItsPage` |
+| `restart --together` with every `peer-listen` changed stopped the cluster for good. | The checks passed, since the old processes answered at `join`. Then no node found another. | With `--together`, a node refuses any change of that address. | Such a change needs a restart in turn. | `TestRestartChecksTheBinaryAndSettings` |
 
 ## Not fixed
 
-- **A counter that never stands still can end too high after a migration that succeeds.** The copy counts the increments that are on their way twice, and the comparison agrees whenever as many others are on their way. That is the first history of [the proof](decisions-beside-a-migration.md#what-no-design-avoids), and needs no slow client. Failing every such counter was weighed, and not built: no migration beside a rate limiter could then succeed.
-- **`restart --together` with every `peer-listen` changed stops the cluster.** The checks pass, since the old processes answer at `join`, and then no node finds another. Not tried.
+**A counter that never stands still can end too high after a migration that succeeds.** The copy counts the increments that are on their way twice, and the comparison agrees whenever as many others are on their way. That is the first history of [the proof](decisions-beside-a-migration.md#what-no-design-avoids), and needs no slow client. Failing every such counter was weighed, and not built: no migration beside a rate limiter could then succeed.
