@@ -10,6 +10,11 @@
 
 The proof is lost if an unrevised fill raced the set, or a later change of TTL dropped its dot. In a checkpoint of 6069996 or earlier, such a set is taken for a hint too. It is of a database row's key, and that release would have let a load replace it. In a checkpoint of 2ca5181a it stays a value, since a new `Set` can look the same.
 
+An independent model testing upgrades found two `Set`s that were wrongly taken for hints, and then replaced by a load:
+
+- One that a load with a revision had raced. It is itself the key's last unrevised write, which proves that it gave none.
+- One that the new release had made, and that a node copied from a peer before its first compaction. Nothing in that journal said where the old release's part ended. A node now writes a `wire.Mixed` there as it starts (`TestAnUpgradedJournalSaysWhereTheOldReleaseEnded`).
+
 Judging at each read was not tried: it would decode a history for every value that is read.
 
 **Cost.** In an upgraded cluster, a replay decodes each written record's history once more. That was not timed.

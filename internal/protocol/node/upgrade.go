@@ -70,3 +70,10 @@ func (n *Node) markReleasedHints(m wire.Message) {
 		mvcc.MarkReleasedHint(&e.Record, false)
 	}
 }
+
+// endReleasedJournal keeps what follows in the journal from being taken for such a release's.
+func (n *Node) endReleasedJournal() {
+	if !n.upgrade.keptMixed {
+		n.putMixed(&n.env.Journal, 0)
+	}
+}

@@ -33,7 +33,8 @@ func MarkReleasedHint(r *Record, surelyReleased bool) {
 	h := historyOf(r)
 	made := h.own.Max()
 	mayHaveGiven := len(h.revisions) > 0 && h.revisions.latest() >= made
-	if h.revision != 0 || mayHaveGiven && (surelyReleased || h.unrevised < made) {
+	gaveNone := made != 0 && h.unrevised == made
+	if h.revision != 0 || mayHaveGiven && !gaveNone && (surelyReleased || h.unrevised < made) {
 		_, items := cutLead(r.History)
 		r.History = slices.Concat(r.History[:len(r.History)-len(items)], []byte{itemHint}, items)
 	}

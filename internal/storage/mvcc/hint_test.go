@@ -57,6 +57,7 @@ func TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint(t *testing.T) {
 		return stamped(0, longAgo+at, r)
 	}
 	lostFill := stamped(1, longAgo+5, NewFill(Miss{Version: stamp.Version{Time: 2}}, longAgo, []byte("455"), 0, 0))
+	lostRow := stamped(1, longAgo+5, NewFill(Miss{Version: stamp.Version{Time: 2}}, longAgo, []byte("455"), 0, 8))
 	for name, c := range map[string]struct {
 		entries []*Entry
 		// hint is the verdict on the last release's checkpoint, and proved that on any other.
@@ -67,6 +68,7 @@ func TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint(t *testing.T) {
 		"after a set":          {[]*Entry{write(1, 0, 0), write(2, 0, 8)}, true, true},
 		"beside a load":        {[]*Entry{write(1, 0, 8), lostFill}, true, false},
 		"a set":                {[]*Entry{write(1, 0, 0)}, false, false},
+		"a set beside a load":  {[]*Entry{write(1, 0, 0), lostRow}, false, false},
 		"a set after a SetRow": {[]*Entry{write(1, 0, 8), write(2, 0, 0)}, false, false},
 	} {
 		s := New(slab.NewOnHeap())
