@@ -3,6 +3,7 @@
 import asyncio
 import sys
 from functools import partial
+from itertools import islice
 from types import SimpleNamespace
 from typing import Any
 
@@ -13,7 +14,10 @@ from test_endings import asgi_stream, wsgi_stream
 from waypoint import HEADER, Session, asgi, wsgi
 
 
-def test_websocket_whose_headers_are_dropped_sends_nothing_once_its_session_has_moved() -> None:
+@pytest.mark.parametrize(("server", "version"), [("daphne.server", {}), ("granian.asgi", {"spec_version": "2.3"})])
+def test_websocket_whose_headers_are_dropped_sends_nothing_once_its_session_has_moved(
+    server: str, version: dict[str, str], monkeypatch: pytest.MonkeyPatch
+) -> None:
     async def app(_: asgi.Message, __: asgi.Receive, send: asgi.Send) -> None:
         await send({"type": "websocket.accept"})
         await send({"type": "websocket.send", "text": "before"})
@@ -24,23 +28,37 @@ def test_websocket_whose_headers_are_dropped_sends_nothing_once_its_session_has_
         sent.append(message.get("text"))
 
     sent: list[str | None] = []
-    scope = {"type": "websocket", "asgi": {"version": "3.0"}, "path": "/", "headers": []}
+    monkeypatch.setitem(sys.modules, server, SimpleNamespace())
+    scope = {"type": "websocket", "asgi": {"version": "3.0", **version}, "path": "/", "headers": []}
     with pytest.raises(Exception, match="drops the headers"):
         asyncio.run(asgi.Middleware(app, ["/*"])(scope, asyncio.Queue[asgi.Message]().get, send))
     assert sent == [None, "before"]
 
 
-def test_stream_that_is_broken_off_aborts_daphnes_connection() -> None:
+@pytest.mark.parametrize("wrapped", [False, True])
+def test_stream_that_is_broken_off_aborts_daphnes_connection(wrapped: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     async def handle_reply(*_: object) -> None:
         pass
 
+    async def outer(send: asgi.Send) -> None:
+        await asgi_stream(scope, asyncio.Queue[asgi.Message]().get, (lambda sent: send(sent)) if wrapped else send)
+
+    monkeypatch.setitem(sys.modules, "daphne.server", SimpleNamespace())
     aborted: list[bool] = []
     fields = {"channel": True, "transport": SimpleNamespace(abortConnection=lambda: aborted.append(True))}
     request = type("WebRequest", (), {"__module__": "daphne.http_protocol", **fields})()
     scope = {"type": "http", "method": "GET", "path": "/later", "headers": [(HEADER.encode(), b"new")]}
     with fails("LATEWRITE"):
-        asyncio.run(asgi_stream(scope, asyncio.Queue[asgi.Message]().get, partial(handle_reply, request)))
+        asyncio.run(outer(partial(handle_reply, request)))
     assert aborted
+
+
+def test_stream_that_is_broken_off_gets_no_end_under_granian(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("waypoint._reset._CALLER_CHECK", 0)
+    start: Any = lambda *_: None  # noqa: E731
+    request = {"REQUEST_METHOD": "GET", "PATH_INFO": "/later", "HTTP_WAYPOINT_TOKEN": "new"}
+    first, *rest = islice(wsgi_stream({**request, "SERVER_SOFTWARE": "Granian"}, start), 10)
+    assert first and rest == [b""] * 9
 
 
 def test_no_stream_begins_behind_uwsgis_router(monkeypatch: pytest.MonkeyPatch) -> None:

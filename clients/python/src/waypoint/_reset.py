@@ -5,13 +5,16 @@ Neither WSGI nor ASGI has a name for the connection, so such a stream begins onl
 """
 
 import asyncio
+import logging
 import os
 import select
 import socket
 import struct
 import sys
 import threading
-from collections.abc import Callable, Mapping
+import time
+import traceback
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -19,6 +22,8 @@ from typing import Any
 from .errors import WaypointError
 
 Reset = Callable[[], None]
+
+_CALLER_CHECK = 0.2  # seconds
 
 
 def reset_in_wsgi(environ: Mapping[str, Any], start_response: object) -> Reset | None:
@@ -47,9 +52,37 @@ def reset_in_wsgi(environ: Mapping[str, Any], start_response: object) -> Reset |
     raise _hidden()
 
 
-def reset_in_asgi(scope: Mapping[str, Any], receive: object, send: object) -> Reset | None:
+def unended_in_granian(parts: Iterator[bytes], lacks_length: Callable[[], bool]) -> Iterator[bytes]:
+    """Granian ends a body properly after an exception, and hides the connection. So this outwaits the caller.
+
+    Granian sends nothing for an empty part, but finds out by it that the caller has left.
+    """
+    try:
+        yield from parts
+    except WaypointError as error:
+        if error.code != "LATEWRITE" or not lacks_length():
+            raise
+        logging.getLogger("waypoint").error("a stream is left unended: %s", error)
+        while True:
+            yield b""
+            time.sleep(_CALLER_CHECK)
+
+
+def servers_send(send: object) -> object:
+    """Daphne's own `send`, if middleware further out has wrapped that in the calling task. Otherwise the one given."""
+    if "daphne.server" not in sys.modules:
+        return send
+    values = (value for frame, _ in traceback.walk_stack(sys._getframe(1)) for value in frame.f_locals.values())
+    return next(filter(_is_daphnes, values), send)
+
+
+def _is_daphnes(send: Any) -> bool:
+    return type(send) is partial and bool(send.args) and type(send.args[0]).__module__.startswith("daphne.")
+
+
+def reset_in_asgi(scope: Mapping[str, Any], receive: object, send: Any) -> Reset | None:
     """The same. In uvicorn `receive` is a method of what has the transport, and in gunicorn of that one's helper."""
-    if isinstance(send, partial) and send.args and type(send.args[0]).__module__.startswith("daphne."):
+    if _is_daphnes(send):
         return partial(_abort_in_daphne, send.args[0])  # after an exception it would wait, and then end the body
     if scope["type"] != "http" or scope.get("http_version") != "1.0":
         return None

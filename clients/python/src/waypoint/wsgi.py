@@ -10,7 +10,7 @@ from . import _homes
 from ._cookie import domain_attribute
 from ._http import WITHHELD, Admission, Exchange, content_length, is_inner_layer, plain_headers
 from ._io import finish
-from ._reset import Reset, reset_in_wsgi
+from ._reset import Reset, reset_in_wsgi, unended_in_granian
 from ._stream import WatchedFile
 from .errors import WaypointError
 
@@ -96,6 +96,8 @@ class _Response:
 
     def begin(self, parts: Iterator[bytes]) -> Self:
         """Takes the first part at once, since Granian reads the header as soon as the application returns."""
+        if self._environ.get("SERVER_SOFTWARE") == "Granian":
+            parts = unended_in_granian(parts, lambda: self._released and self._bytes_left == math.inf)
         try:
             self._parts = chain(list(islice(parts, 1)), parts)
         except BaseException:
