@@ -12,6 +12,8 @@ import (
 type journey struct {
 	// via, unless nil, is the way abroad that all calls of the batch's first attempt take.
 	via *route
+	// travels lets a batch with no session go abroad.
+	travels bool
 	// trail is the one that it follows, or that its answer begins.
 	trail trail
 	// refusals counts the attempts that a partition refused.
@@ -24,7 +26,7 @@ type journey struct {
 // Each way is tried once, and then home again.
 func (b *batch) nextVia(attempts int, cause error) *route {
 	switch {
-	case b.session == nil, errors.Is(cause, ErrBusy):
+	case b.session == nil && !b.travels, errors.Is(cause, ErrBusy):
 		return nil
 	case errors.Is(cause, ErrBadID):
 		return b.trail.via // it was no fault of the server's

@@ -76,12 +76,13 @@ func (b *batch) addKeyless(values int, name string, args ...string) {
 	}
 }
 
-// readMark asks for the region's mark, so that opening a stream never waits for it.
+// readMark asks for the region's mark, so that opening a stream never waits for it. While
+// none of its servers can be reached, as after its retirement, that of the region which answers stands in.
 func (c *Client) readMark(ctx context.Context) {
 	r, err := c.ask(ctx, "WP.PIN", token.New)
 	if Retryable(err) {
 		signal(c.stale)
-	} else if err == nil && !c.routes.Load().isAbroad(r.from) {
+	} else if err == nil {
 		c.noteMark(r.head)
 	}
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -60,4 +62,68 @@ func TestNoRowOfTheDatabaseStandsInForWhatAMarkCovers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// marking has servers give the marks of a cluster's regions, and take pins only for headers that name theirs.
+func marking(cluster uint32, far string) func(request) string {
+	return func(r request) string {
+		mark := token.Mark{Cluster: cluster, Regions: 1}
+		if r.addr == far {
+			mark.Regions = 2
+		}
+		switch {
+		case r.words[0] == "WP.STAMP":
+			return string(resp.AppendCommand(nil, r.words[1], token.MessageStamp{Cluster: cluster, Time: 1}.String()))
+		case r.words[0] != "WP.PIN":
+			return ""
+		case len(r.words) == 3 && !strings.Contains(r.words[2], mark.String()):
+			return "-TRYAGAIN the stream's header does not name this server's region\r\n"
+		}
+		return string(resp.AppendBulk(nil, mark.String()))
+	}
+}
+
+func TestStreamsGoOnWithoutTheNearestRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRegion(t)
+		f.answerWith(marking(7, "far:1"))
+		c, ctx := f.dial(t, client.Options{Addrs: []string{"n0:1", "far:1"}})
+		for n := range 6 {
+			f.kill(fmt.Sprintf("n%d:1", n))
+		}
+		time.Sleep(time.Minute)
+		stream := testutil.Must(client.SessionFrom(ctx)).Stream()
+		stream.Open()
+		for range 2 {
+			must(t, c.Set(ctx, "k", nil, 0))
+			must(t, stream.Cover(ctx))
+			f.with(func() { clear(f.dead) }) // it was only an outage
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestAnotherClustersOutageEndsNoStreamAndVoidsNoStamp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unused, used := newRegion(t), newRegion(t)
+		unused.answerWith(marking(8, ""))
+		used.answerWith(marking(7, ""))
+		unused.dial(t, client.Options{SeveralClusters: true})
+		c, ctx := used.dial(t, client.Options{SeveralClusters: true})
+		for n := range 6 {
+			unused.kill(fmt.Sprintf("n%d:1", n))
+		}
+		session, message := testutil.Must(client.SessionFrom(ctx)), client.MapCarrier{}
+		stream := session.Stream()
+		stream.Open()
+		must(t, client.Inject(ctx, message))
+		if _, found := token.FindMessageStamp(7, []byte(message[client.MessageHeader])); !found {
+			t.Errorf("got %v", message)
+		}
+		must(t, c.Set(ctx, "k", nil, 0))
+		must(t, c.Inject(ctx, message))
+		must(t, stream.Cover(ctx))
+		must(t, session.Merge((&token.Token{Cluster: 8, Now: 1}).String()))
+		wantError(t, stream.Cover(ctx), client.ErrLateCall)
+	})
 }

@@ -5,10 +5,13 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +25,7 @@ const (
 	maxStep    = 999
 	stampBytes = 24
 	// noStamp stands in for a stamp that could not be had, and voids any that was copied from another message.
+	// With "-" and a time, it voids only those up to that time.
 	noStamp = "none"
 	// stampWait is the longest that an outage of the cache holds up a message that may go unstamped.
 	stampWait = time.Second
@@ -37,45 +41,62 @@ func Inject(ctx context.Context, message Carrier) error {
 	if err != nil {
 		return err
 	}
-	stamping, cancel := context.WithTimeout(ctx, stampWait)
-	defer cancel()
-	if err := inject(stamping, s, message); err != nil {
-		slog.WarnContext(ctx, "waypoint: a message has no stamp, so no write can take its ID", "cause", err)
+	if err := inject(ctx, s, message, stampWait); err != nil {
+		slog.WarnContext(ctx, "waypoint: a message has no stamp of a cluster, so no write there can take its ID", "cause", err)
 	}
 	return nil
 }
 
 // Inject is the function of that name, for a message that must have this cluster's stamp.
-// After an error other than ErrNoSession, the message has only the token.
+// After an error other than ErrNoSession, the message has the token, and no stamp of this cluster.
 func (c *Client) Inject(ctx context.Context, message Carrier) error {
 	s, err := SessionFrom(ctx)
 	if err != nil {
 		return err
 	}
 	s.noteClient(c)
-	if err = inject(ctx, s, message); c.life.Err() != nil {
+	if err = inject(ctx, s, message, 0); c.life.Err() != nil {
 		return ErrClosed
 	}
 	return err
 }
 
-func inject(ctx context.Context, s *Session, message Carrier) error {
-	stamps, err := stampsFrom(ctx, dialled.homes(s))
-	if stamps != "" || len(HeaderValues(message, MessageHeader)) > 0 { // a copied message must not keep another's
-		message.Set(MessageHeader, cmp.Or(stamps, noStamp))
+// inject returns the error of the session's first home. Another cluster's outage costs only its own stamp.
+func inject(ctx context.Context, s *Session, message Carrier, wait time.Duration) (err error) {
+	homes := dialled.homes(s)
+	stamps, errs := stampsFrom(ctx, homes, wait)
+	if len(homes) > 0 {
+		s.noteClient(homes[0])
+		if err = errs[0]; errors.Join(errs[1:]...) != nil {
+			slog.WarnContext(ctx, "waypoint: a message lacks the stamp of another cluster", "cause", errors.Join(errs[1:]...))
+		}
+	}
+	if stamps != "" {
+		message.Set(MessageHeader, stamps)
+	} else if copies := HeaderValues(message, MessageHeader); len(copies) > 0 { // a copied message must not keep another's
+		message.Set(MessageHeader, voiding(copies))
 	}
 	message.Set(Header, s.Export())
 	return err
 }
 
-func stampsFrom(ctx context.Context, homes []*Client) (_ string, err error) {
-	stamps := make([]string, len(homes))
-	for i, c := range homes {
-		if stamps[i], err = c.stamp(ctx); err != nil {
-			return "", err
-		}
+// voiding returns what voids these stamps, and no later one.
+func voiding(copies []string) string {
+	if at := stampTime(slices.MaxFunc(copies, compareStamps)); at != 0 && at != math.MaxUint64 {
+		return fmt.Sprint(noStamp, "-", at)
 	}
-	return strings.Join(stamps, "."), nil
+	return noStamp
+}
+
+// stampsFrom returns the stamps that it could get, and what became of each home. They share the wait, if there is one.
+func stampsFrom(ctx context.Context, homes []*Client, wait time.Duration) (string, []error) {
+	stamps, errs := make([]string, len(homes)), make([]error, len(homes))
+	for i, c := range homes {
+		own, cancel := context.WithTimeout(ctx, cmp.Or(wait/time.Duration(len(homes)), math.MaxInt64))
+		stamps[i], errs[i] = c.stamp(own)
+		cancel()
+	}
+	return strings.Join(slices.DeleteFunc(stamps, func(stamp string) bool { return stamp == "" }), "."), errs
 }
 
 // stamp also moves the session to the stamp's time, so every later write in its past beats the message.
@@ -125,14 +146,28 @@ func WithMessageID(ctx context.Context, message Carrier, _ time.Time, step int) 
 
 // latestStamp picks the message's own from the copies of its header. The others came with earlier messages.
 func latestStamp(copies []string) string {
-	if len(copies) == 0 || slices.Contains(copies, noStamp) || slices.Contains(copies, "") {
+	if len(copies) == 0 || slices.Contains(copies, "") {
 		return ""
 	}
-	return slices.MaxFunc(copies, func(a, b string) int { return cmp.Compare(stampTime(a), stampTime(b)) })
+	if latest := slices.MaxFunc(copies, compareStamps); !strings.HasPrefix(latest, noStamp) {
+		return latest
+	}
+	return ""
+}
+
+// compareStamps puts noStamp, whose letter follows a stamp's, after a stamp of its time.
+func compareStamps(a, b string) int {
+	return cmp.Or(cmp.Compare(stampTime(a), stampTime(b)), cmp.Compare(a, b))
 }
 
 // stampTime reads the time of the first stamp, after its "m" and its cluster.
 func stampTime(stamps string) uint64 {
+	if rest, void := strings.CutPrefix(stamps, noStamp); void {
+		if at, err := strconv.ParseUint(strings.TrimPrefix(rest, "-"), 10, 64); err == nil {
+			return at
+		}
+		return math.MaxUint64
+	}
 	first, _, _ := strings.Cut(stamps, ".")
 	if body, err := base64.RawURLEncoding.DecodeString(first[min(1, len(first)):]); err == nil && len(body) == stampBytes {
 		return binary.LittleEndian.Uint64(body[4:])

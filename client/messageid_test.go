@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func TestMessageLeavesUnstampedInAnOutageAndGivesNoID(t *testing.T) {
@@ -22,4 +24,17 @@ func TestMessageLeavesUnstampedInAnOutageAndGivesNoID(t *testing.T) {
 		wantError(t, err, client.ErrBadID)
 		wantError(t, c.Inject(ctx, message), client.ErrTryAgain)
 	})
+}
+
+func TestMessageThatLeavesUnstampedVoidsOnlyTheStampsThatItCopied(t *testing.T) {
+	copied, fresh := token.MessageStamp{Cluster: 1, Time: 5}.String(), token.MessageStamp{Cluster: 1, Time: 6}.String()
+	ctx, message := client.WithSession(t.Context(), client.NewSession()), client.MapCarrier{"Waypoint-Message": copied}
+	ended, end := context.WithCancel(ctx)
+	end()
+	must(t, client.Inject(ended, message))
+	_, err := client.WithMessageID(ctx, message, time.Time{}, 0)
+	wantError(t, err, client.ErrBadID)
+	message["Waypoint-Message"] = fresh
+	_, err = client.WithMessageID(ctx, message, time.Time{}, 0)
+	must(t, err)
 }

@@ -30,6 +30,8 @@ type Stream struct {
 	// The session's mutex guards these.
 	told  past        // a past that the peer has, or that the header stands for
 	renew token.Marks // the peer's
+	// bypass is the peer's, if its header gave that no time. It then stands for later fallbacks for its keys too.
+	bypass string
 
 	sending sync.Mutex
 	header  past // as the peer renews it; its text is empty until Open
@@ -96,7 +98,7 @@ func (st *Stream) pin(ctx context.Context, now past) error {
 	if now.bypasses != st.header.bypasses {
 		return errBypassed
 	}
-	for _, c := range st.homes {
+	for _, c := range st.behind(now) {
 		if err := c.pin(ctx, now.export(), st.header.export()); err != nil {
 			return err
 		}
@@ -105,12 +107,36 @@ func (st *Stream) pin(ctx context.Context, now past) error {
 	return nil
 }
 
+// behind leaves out the homes of clusters in which the session has gained nothing, so that their outages end no stream.
+func (st *Stream) behind(now past) []*Client {
+	if len(st.homes) == 1 {
+		return st.homes
+	}
+	st.session.mu.Lock()
+	told := strings.Split(st.told.text, ".")
+	st.session.mu.Unlock()
+	behind := slices.DeleteFunc(slices.Clone(st.homes), func(c *Client) bool {
+		cluster := c.markedCluster()
+		gained := slices.ContainsFunc(strings.Split(now.text, "."), func(part string) bool {
+			t, err := token.Parse([]byte(part))
+			return !slices.Contains(told, part) && (err != nil || t.Cluster == cluster)
+		})
+		own, _ := now.marks.Split(cluster)
+		return !gained && st.header.marks.Cover(own)
+	})
+	if len(behind) == 0 { // any server will say why the header cannot stand for the gain
+		return st.homes[:1]
+	}
+	return behind
+}
+
 func (c *Client) pin(ctx context.Context, text, header string) error {
-	b := c.newBatch() // with no session, it stays in the region
+	b := c.newBatch()
 	defer b.release()
+	b.travels = true // the header may have another region's mark; see readMark
 	b.addKeyless(0, "WP.PIN", c.spell(text), header)
 	err := b.run(ctx)
-	if err == nil {
+	if err == nil && !b.routes.isAbroad(b.calls[0].from) {
 		c.noteMark(b.calls[0].head)
 	}
 	return err
@@ -139,14 +165,23 @@ func (st *Stream) Follow(values []string) bool {
 	if !strings.HasSuffix(header, CopyMark) { // a proxy that sends a bare copy pins nothing
 		marks = ofRegions(marks)
 	}
-	st.fromPeer(func() { st.renew = marks })
+	st.fromPeer(func() {
+		if st.renew = marks; len(marks) > 0 {
+			st.bypass = token.UndatedBypass(header)
+		}
+	})
 	return len(marks) > 0
 }
 
 // Received gives the session all that the peer had done when it sent what has arrived. Call it
 // after each read, one that fails or finds the end included, before the application gets the outcome.
 func (st *Stream) Received() {
-	st.fromPeer(func() { st.session.markLocked(st.renew) })
+	st.fromPeer(func() {
+		st.session.markLocked(st.renew)
+		if st.bypass != "" {
+			_ = st.session.joinLocked("", st.bypass) // it fails only if the session's own token is damaged
+		}
+	})
 }
 
 // fromPeer makes a change under the session's mutex. The peer need not be told what it has told us.

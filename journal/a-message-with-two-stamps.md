@@ -10,8 +10,6 @@
 
 **Cost.** `waypoint.message_headers()` gives two headers in an outage, as it does otherwise.
 
-**What is left.** If a message that left with `none` has its headers copied, and a fresh stamp is added beside that, the next worker gets `BADID`. `none` has no time of the cluster's, and queues may reorder headers, so to guess which came last could bring the lost writes back. `test_open.py` has the case.
-
-Celery's `retry` gives the task a new stamp, so a decision that was in doubt is made twice. `test_retry_makes_no_decision_twice` shows it, and is expected to fail. A fix would also change `test_each_message_has_a_stamp_of_its_own`, which requires the new stamp.
+[Three more cases](stamps-of-retries-and-copies.md) were fixed later.
 
 **Tests.** The conformance story "a message takes the latest of its stamps", and `test_subtask_with_its_parents_headers_has_a_stamp_of_its_own`.

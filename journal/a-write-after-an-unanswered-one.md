@@ -10,12 +10,10 @@
 
 An independent model then found two flaws in that fix. Each write added a token of its own, so a thousand in parallel made a header of 27 KB; now each takes the last one's place. And Node.js compared every key with those of every write under way, which stalled the process; it now looks them up.
 
-It also showed that a Node.js write which still waits for a stream's sync has no version to pass. The session's later writes, its `fetch` and its `messageHeaders` now wait until such a write has left, which takes up to its timeout while the stream's region is cut off. A response, or a token that is exported in another way, cannot wait, so there the order is still open.
+It also showed that a Node.js write which still waits for a stream's sync has no version to pass. The session's later writes, its `fetch` and its `messageHeaders` now wait until such a write has left, which takes up to its timeout while the stream's region is cut off. A response, or a token that is exported in another way, cannot wait; see [writes with no version to pass](writes-with-no-version-to-pass.md).
 
 **Options not taken.** To break ties by the ID's time in the server helps only within one client. A mark would cost a trip to the region, and end the session's fallbacks. A new kind of part in the token would be refused by services with an earlier client.
 
 **Cost.** None for a write that is answered, but for an entry for each key in Node.js. The Node.js and Python clients now know where a token has its time and its era.
-
-**What is left.** A session whose first call to a cluster is the unanswered write has no token to move. The client cannot make one, since a wrong era would bring a needless `LOST`. That write's version is its ID, so a later write by the same client wins, and one by another client wins unless its clock is behind by more than the time between them. `test_write_beats_an_unanswered_first_call_through_a_slower_clock` shows it, and is expected to fail.
 
 **Tests.** The conformance story "a write beats the session's earlier one that had no answer", `order.test.ts` and `test_order.py`.

@@ -18,6 +18,6 @@ An independent model found that the first of these fixes broke WebSockets throug
 
 **Cost.** A request that copies `waypoint-token` without `waypoint-sender`, or in a fork, makes its callee ask every region. A stream now ends at any fallback after its header, as the manual says.
 
-**What is left.** If a stream's header has a bypass with no time, and a callee of its sender falls back for the same key, neither check sees it.
+A callee's second fallback for a key needed [a fix of its own](a-fallback-with-the-same-text.md).
 
 **Tests.** The conformance stories in `marks_test.go`, `marks.test.ts`, `wphttp`'s `handshake_test.go` and `given_test.go`, `TestAHeaderDoesNotStandForALaterBypassOfItsKeys`, and the last cases of `test_websockets.py` and `test_endings.py`.

@@ -12,7 +12,6 @@ import (
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
-	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func expectFailure(t *testing.T, failed bool, bug string) {
@@ -42,14 +41,4 @@ func TestLargeResponseLeavesABrowserNoMark(t *testing.T) {
 	large := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 300<<10)) })
 	wphttp.Handler(large, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	expectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
-}
-
-func TestCalleesSecondFallbackEndsAStream(t *testing.T) {
-	newFares(t)
-	session, bypass := client.NewSession(), token.BypassOf([]byte("fare"))
-	testutil.NoError(t, session.Merge(bypass))
-	stream := session.Stream()
-	stream.Open()
-	testutil.NoError(t, session.Merge(bypass))
-	expectFailure(t, stream.Cover(t.Context()) == nil, "a bypass with no time looks the same each time")
 }

@@ -1,7 +1,6 @@
 package wptest
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +11,7 @@ import (
 
 // A Script stands in for Lua, which the fake cannot run. Call runs a command on the script's key,
 // which it omits. Replies are as those of Client.Do. If a command fails, so does the script, and
-// nothing is changed.
+// its earlier writes stand.
 type Script func(call func(command string, args ...string) any, args []string) any
 
 // Define has the fake run a function in place of the script with this source.
@@ -41,14 +40,23 @@ func (all standIns) Run(dst keycmd.Reply, s keycmd.Script) (_ keycmd.Reply, fail
 	for i, arg := range s.Args {
 		args[i] = string(arg)
 	}
+	var refusal keycmd.Reply // that of the command that failed
 	result := script(func(command string, args ...string) any {
-		reply, err := s.Call(nil, slices.Concat([][]byte{[]byte(command)}, s.Keys, bytesOf(args)))
-		if failure = cmp.Or(failure, err); failure != nil {
+		if failure != nil || refusal != nil {
 			return nil
 		}
-		failure = reply.Value().Err()
+		reply, err := s.Call(nil, slices.Concat([][]byte{[]byte(command)}, s.Keys, bytesOf(args)))
+		if failure = err; err != nil {
+			return nil
+		}
+		if reply.Value().Err() != nil {
+			refusal = reply
+		}
 		return scripts.Plain(reply.Value())
 	}, args)
+	if refusal != nil {
+		return append(dst, refusal...), nil
+	}
 	return appendResult(dst, result), failure
 }
 

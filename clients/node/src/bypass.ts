@@ -36,9 +36,13 @@ export const bypassedKeys = (tokens: readonly string[]): bigint => tokens.filter
 export function mark(session: Session, key: string): void {
   if (key.startsWith(GROUP_PREFIX)) return;
   session.bypasses++;
+  addBypass(session, 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64));
+}
+
+/** Leaves the session one such part. */
+export function addBypass(session: Session, bits: bigint): void {
   const parts = session.tokens().filter(isPart);
-  const bit = 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64);
-  const keys = bypassedKeys(parts) | bit;
+  const keys = bypassedKeys(parts) | bits;
   session.advance(parts, `db-${keys.toString(16).padStart(16, "0")}`);
 }
 

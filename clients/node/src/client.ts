@@ -11,7 +11,7 @@ import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Reply } from "./resp.js";
 import { enableAmbient, notAmbient } from "./scope.js";
-import type { Argument } from "./server.js";
+import { type Argument, RETIME } from "./server.js";
 import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
@@ -280,6 +280,14 @@ export class Client extends Decisions {
     return this.#merger.afterCall(session, quick ? this.#merger.patience(true) : this.#merger.patienceOfAHop(session));
   }
 
+  /**
+   * Changes the TTL of the value that this region has, if any. It never applies to a newer value, and loses to a delete.
+   * Unlike `expire`, it needs no home, and is no part of the session's past. @internal
+   */
+  async retime(key: string, ttlMs: number): Promise<boolean> {
+    return (await this.#run(RETIME, [key, Math.ceil(checkedTtl(ttlMs))], this.#merger.patience(false))) === 1;
+  }
+
   get #quick(): Cache {
     const { session } = this;
     const handle = this.#session ? this : this.#using(session);
@@ -319,29 +327,36 @@ export class Client extends Decisions {
     if (written) session.unanswered.passThoseOf(written);
     const patience = this.#merger.patience(quick);
     const earlier = written && session.unanswered.leaving;
-    const left = written && (earlier || session.marks().size > 0) ? session.unanswered.awaitsSync() : undefined;
-    let sent: string[];
-    try {
-      sent = await this.#merger.beforeCall(session, patience);
-      if (earlier) {
-        await earlier;
-        session.unanswered.passThoseOf(written);
-        sent = session.tokens();
-        if (sent.length > MAX_JOINED) sent = await this.#merger.beforeCall(session, patience);
+    let [sent, id] = [[] as string[], write?.id?.text];
+    if (written && !earlier && this.#merger.isReady(session)) {
+      sent = session.tokens(); // it leaves at once, so that even the caller's next statement finds it under way
+    } else {
+      const left = written && (earlier || session.marks().size > 0) ? session.unanswered.awaitsSync() : undefined;
+      // A decision takes its place when it is decided, whatever its ID.
+      const stampedId = written && !id && name !== "WP.DO" ? session.unanswered.hold(this.#shared) : undefined;
+      try {
+        sent = await this.#merger.beforeCall(session, patience);
+        if (earlier) {
+          await earlier;
+          session.unanswered.passThoseOf(written);
+          sent = session.tokens();
+          if (sent.length > MAX_JOINED) sent = await this.#merger.beforeCall(session, patience);
+        }
+      } finally {
+        id ??= stampedId?.();
+        left?.(); // it leaves before anybody hears of that
       }
-    } finally {
-      left?.(); // it leaves before anybody hears of that
     }
     const asSent = this.#merger.join(sent);
     const args = [...before, asSent, ...after];
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
-    const own: Write | undefined = write && !write.id ? { ...write, lapsed } : undefined;
-    const ended = own && session.unanswered.add(written!, { write: own, sent, mark: this.#shared.severalClusters ? (this.region.mark ?? "") : undefined });
+    const own: Write | undefined = write && !id ? { ...write, lapsed } : undefined;
+    const ended = own && session.unanswered.add(written!, { write: own, sent, home: this.#shared });
     let reply: unknown;
     try {
-      reply = await this.#run(name, write?.id ? withId(name, args, write.id.text) : args, patience, own);
+      reply = await this.#run(name, id ? withId(name, args, id) : args, patience, own);
     } catch (error) {
       ended?.(!(error instanceof WaypointError && deniesWrite(error)));
       failIn(session)(error);

@@ -5,7 +5,7 @@ import { randomInt } from "node:crypto";
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
-import { isMark, isRegionMark, isWhole } from "./token.js";
+import { isMark, isRegionMark, isWhole, undatedBypasses } from "./token.js";
 
 const PREFIX = "wp.";
 /** Names a stream's mark. That has no time limit, since the stream may run for hours. */
@@ -78,7 +78,9 @@ export class Browser {
     const marks = broken ? [] : without([...new Set([...(streamMarks ?? this.session.marks().keys())].map(forCookie))], this.#streams);
     const lasting = streamMarks ? marks.filter(isRegionMark) : [];
     const replaced = without(this.#brought, current).filter((token) => broken || !isMark(token));
-    const given = [...(replaced.length > 0 ? current : without(current, this.#brought)), ...without(marks, lasting)];
+    // A fallback that has no time may have happened again since its cookie was set.
+    const unchanged = this.#brought.filter((token) => undatedBypasses(token).length === 0);
+    const given = [...(replaced.length > 0 ? current : without(current, unchanged)), ...without(marks, lasting)];
     // Overlapping responses pick different ones, and so remove more between them.
     while (replaced.length > MAX_REMOVALS) replaced.splice(randomInt(replaced.length), 1);
     // Only a Secure cookie can come back with a POST from another site, such as a bank's. Browsers send Sec-Fetch-Site

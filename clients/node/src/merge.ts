@@ -40,6 +40,11 @@ export class Merger {
     return this.patience(session.tokens().length <= TOKENS_IN_A_HEADER);
   }
 
+  /** Whether `beforeCall` would wait for nothing. */
+  isReady(session: Session): boolean {
+    return !this.#hasOwn(session.marks()) && !this.#underWay.has(session) && session.tokens().length <= FEW_TOKENS;
+  }
+
   /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */
   async beforeCall(session: Session, patience: Patience): Promise<string[]> {
     const marks = session.marks();

@@ -5,12 +5,13 @@ import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { ClientRequest, type IncomingMessage } from "node:http";
 import { type Duplex, pipeline, type Readable, Transform } from "node:stream";
+import { addBypass, bypassedKeys } from "./bypass.js";
 import { WaypointError } from "./errors.js";
 import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
 import { around, fail, Gate } from "./gate.js";
 import { Outlet } from "./outlet.js";
 import { copiesOf, HEADER, type Session } from "./session.js";
-import { COPY_MARK, EVERYWHERE, isRegionMark, isWhole, joined, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
+import { COPY_MARK, EVERYWHERE, isRegionMark, isWhole, joined, NEW, SEPARATOR, undatedBypasses, withoutCopyMarks } from "./token.js";
 
 /**
  * It means something only to the process that made it: a session's name, and as a request leaves, "+" and its number.
@@ -64,7 +65,10 @@ function receive({ session, sender, tokens, outlet }: Sent, fields: Fields, isOp
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
   if (!isWhole(reply)) return; // whoever gets the response reports that
   const covered = valuesIn(fields, SENDER_HEADER).includes(sender) ? tokens : [];
+  // A fallback that has no time may have happened again since the request left, with the same text.
+  const undated = bypassedKeys(undatedBypasses(joined(session.tokens())));
   session.advance(covered, joined(reply.split(".").filter((part) => !isRegionMark(part))));
+  if (undated) addBypass(session, undated);
   session.follow(reply, isOpen, outlet);
   outlet?.hear(reply);
 }

@@ -4,7 +4,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { failIn } from "./merge.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { clusterOf, forServer, isRegionMark, joined, SEPARATOR } from "./token.js";
+import { clusterOf, forServer, isOfCluster, isRegionMark, joined, namesClusterOf, SEPARATOR, undatedBypasses } from "./token.js";
 
 /** How many clusters a session may use. */
 export const MAX_CLUSTERS = 4;
@@ -60,12 +60,12 @@ export class Outlet {
   /** The session's, but for the marks that only the receiver's own stream has brought. */
   #past(): Past {
     const { session } = this;
-    return { tokens: session.tokens(), marks: session.marks(this), marksForAll: session.marksForAll };
+    return { marks: session.marks(this), tokens: session.tokens(), marksForAll: session.marksForAll };
   }
 
   /** Takes the header of the response, which may come while the request goes on. */
   hear(header: string): void {
-    this.#heard = header.split(SEPARATOR);
+    this.#heard = [...header.split(SEPARATOR), ...undatedBypasses(header)];
   }
 
   /**
@@ -84,7 +84,13 @@ export class Outlet {
 
   async #pin(past: Past, marks: string[]): Promise<void> {
     if (this.#homes.length === 0) throw lateCall("open a Waypoint client in this process");
-    const pins = this.#homes.map(({ region, severalClusters }) => region.run("WP.PIN", [forServer([joined(past.tokens, marks)], severalClusters), this.#header]));
+    // A cluster in which the session has gained nothing is left out, so that its outage ends no stream.
+    const gained = past.tokens.filter((token) => !this.#pinned.tokens.includes(token));
+    const isBehind = ({ region: { cluster, mark } }: Home) =>
+      cluster === undefined || !mark || gained.some((token) => isOfCluster(token, cluster)) || marks.some((lacking) => namesClusterOf(lacking, mark));
+    const behind = this.#homes.filter(isBehind);
+    // Any server will say why the header cannot stand for a gain in none of them.
+    const pins = (behind.length > 0 ? behind : this.#homes.slice(0, 1)).map(({ region, severalClusters }) => region.run("WP.PIN", [forServer([joined(past.tokens, marks)], severalClusters), this.#header]));
     await Promise.all(pins).catch((error: unknown) => failIn(this.session)(hasCode(error, "ERR") ? lateCall(error.message) : error));
     this.#pinned = past;
   }

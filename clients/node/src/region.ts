@@ -44,6 +44,8 @@ export interface Backend {
   readonly now: number;
   /** The mark of its region, for streams' headers, once that is known and until it is closed. */
   readonly mark?: string | undefined;
+  /** The number by which tokens name its cluster, once that is known. A fake has none. */
+  readonly cluster?: number | undefined;
   /** When a call that begins now gives up, if ever. A `quick` call can turn to the database, and so soon does. */
   deadline?(quick: boolean): number;
   /** A command that is part of a call under way is given that call's deadline. */
@@ -104,6 +106,10 @@ export class Region implements Backend {
 
   get mark(): string | undefined {
     return this.#closed ? undefined : this.#mark;
+  }
+
+  get cluster(): number | undefined {
+    return this.#mark === undefined ? undefined : parseInt(this.#mark.slice(5, 13), 16);
   }
 
   close(): void {

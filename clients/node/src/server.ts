@@ -24,11 +24,14 @@ export interface Credentials {
 
 const programsName = () => basename(process.argv[1] ?? process.argv0).replace(/[^!-~]/g, "_").slice(0, 1024) || "node";
 
+/** The one plain command with a key. Servers run such commands in order, so it has a connection of its own. It is safe to repeat. */
+export const RETIME = "PEXPIRE";
+
 /** One server. All calls share one connection to it, and another for bulk, each dialled when needed. */
 export class Server {
   readonly health = new Health();
   readonly #endpoint: Endpoint;
-  readonly #lanes = new Map<boolean, Connection>();
+  readonly #lanes = new Map<boolean | typeof RETIME, Connection>();
   #closed = false;
 
   /** @param tellsWaits Has the server report how long each command waited for its token. */
@@ -46,11 +49,12 @@ export class Server {
 
   /** Sends a command once, on a connection that is not silent. */
   send(words: readonly Argument[], bulk: boolean, wake: () => void): Attempt {
-    let connection = this.#lanes.get(bulk);
+    const lane = words[0] === RETIME ? RETIME : bulk;
+    let connection = this.#lanes.get(lane);
     if (!connection || connection.silent || connection.closed) {
       connection?.retire();
       this.health.dialled();
-      this.#lanes.set(bulk, (connection = new Connection(this.#endpoint, bulk)));
+      this.#lanes.set(lane, (connection = new Connection(this.#endpoint, lane !== false)));
     }
     const attempt = connection.send(words, wake);
     if (this.#closed) connection.retire();

@@ -2,7 +2,7 @@ import { WaypointError } from "./errors.js";
 import type { Field } from "./fields.js";
 import type { Home } from "./outlet.js";
 import { currentSession, runIn } from "./scope.js";
-import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR } from "./token.js";
+import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR, undatedBypasses } from "./token.js";
 import { Unanswered } from "./unanswered.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
@@ -35,7 +35,7 @@ export class Session {
   #arrivals = 0;
   /** The peer whose header last had each mark. */
   #namers: Map<string, object> | undefined;
-  #streams: { marks: string[]; isOpen: () => boolean; peer?: object }[] = [];
+  #streams: { marks: string[]; bypasses: string[]; isOpen: () => boolean; peer?: object }[] = [];
   /** How many marks for every cluster have arrived. What a sync leaves of one is no new arrival. @internal */
   marksForAll = 0;
   /** How often it has fallen back to the database. Its token shows only the first time for each key. @internal */
@@ -73,7 +73,8 @@ export class Session {
   /** The token, as URL-safe text with no time limit. */
   export(): string {
     this.unanswered.passAll();
-    return joined(this.tokens(), this.marks().keys());
+    const marks = this.marks();
+    return joined(this.tokens(), marks.keys());
   }
 
   /** The token for a response. @internal */
@@ -137,19 +138,23 @@ export class Session {
 
   /**
    * Takes note of a stream that is being received with this header. Its sender may use the cache before any of its bytes,
-   * so the header's marks keep arriving until it has ended. A proxy that sent a bare copy of a header pins nothing. @internal
+   * so the header's marks keep arriving until it has ended. So does a fallback that has no time, which stands for the later
+   * ones of its keys too. A proxy that sent a bare copy of a header pins nothing. @internal
    *
    * @param peer Names the sender, if the session streams to it too.
    */
   follow(header: string, isOpen: () => boolean, peer?: object): void {
     const marks = header.endsWith(COPY_MARK) ? [EVERYWHERE] : header.split(SEPARATOR).filter(isRegionMark);
-    if (marks.length > 0) this.#streams.push({ marks, isOpen, peer });
+    if (marks.length > 0) this.#streams.push({ marks, bypasses: undatedBypasses(header), isOpen, peer });
     if (peer) for (const mark of marks.filter(isRegionMark)) (this.#namers ??= new Map()).set(mark, peer);
   }
 
-  /** Each with the number of its last arrival, leaving out those from one peer. @internal */
+  /** Each with the number of its last arrival, leaving out those from one peer. It may add to `tokens`, so call it first. @internal */
   marks(except?: object): ReadonlyMap<string, number> {
-    for (const { marks, peer } of this.#streams) for (const mark of marks) this.#arrive(mark, peer);
+    for (const { marks, bypasses, peer } of this.#streams) {
+      for (const mark of marks) this.#arrive(mark, peer);
+      for (const part of bypasses) this.#tokens.add(part);
+    }
     this.#streams = this.#streams.filter(({ isOpen }) => isOpen());
     const last = new Map<string, number>();
     for (const [mark, arrivals] of this.#marks) {

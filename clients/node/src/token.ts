@@ -48,15 +48,31 @@ export function hasValues(token: string): boolean {
   return eraOf(Buffer.from(token, "base64url")).subarray(1).at(-1) === 0;
 }
 
+/** Whether a token may have a past in that cluster. One that this release cannot read may. */
+export const isOfCluster = (token: string, cluster: number): boolean => !/^[Ad].{21}/.test(token) || Buffer.from(token, "base64url").readUInt32LE(1) === cluster;
+
+const pastVarint = (bytes: Buffer, from: number) => bytes.findIndex((byte, i) => i >= from && byte < 0x80) + 1;
+
+/** A part for each of a text's fallbacks to the database that no server has given a time. */
+export function undatedBypasses(text: string): string[] {
+  return text.split(SEPARATOR).flatMap((part) => {
+    if (BYPASS.test(part)) return [part];
+    const body = part.startsWith("d") ? unseal(part) : undefined;
+    const ageAt = body ? pastVarint(body, HEADER_BYTES) : 0;
+    if (body?.[ageAt] !== 0) return [];
+    const others = body.subarray(HEADER_BYTES, ageAt).reduceRight((sum, byte) => (sum << 7n) | BigInt(byte & 0x7f), 0n);
+    return [`db-${wrap(~others).toString(16).padStart(16, "0")}`];
+  });
+}
+
 /** The varint that follows the header, any bypass and any restart. */
 export function eraOf(bytes: Buffer): Buffer {
-  const pastVarint = (from: number) => bytes.findIndex((byte, i) => i >= from && byte < 0x80) + 1;
-  let at = bytes[0]! & BYPASSED ? pastVarint(pastVarint(HEADER_BYTES)) : HEADER_BYTES;
+  let at = bytes[0]! & BYPASSED ? pastVarint(bytes, pastVarint(bytes, HEADER_BYTES)) : HEADER_BYTES;
   if (bytes[0]! & RESTARTED) {
     const regions = (bytes[at + TIME_BYTES] ?? 0).toString(2).replaceAll("0", "").length;
     at += TIME_BYTES + 1 + (regions && regions * AGE_BYTES + TIME_BYTES);
   }
-  return bytes.subarray(at, pastVarint(at));
+  return bytes.subarray(at, pastVarint(bytes, at));
 }
 
 /** Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return. */

@@ -1,7 +1,12 @@
 // A write that has no answer may yet land, and must then lose to its session's later writes, in any service. So the
 // session's time moves to that write's version, as a reply would have moved it. The client joins a token that has that
-// time and no past. A session with no token of the cluster has no time to move: its write's version is just the ID.
+// time and no past.
+//
+// A write that has yet to leave has no version, since that lies above the token that its sync will bring. If the session's
+// token leaves first, the write is stamped then, as a message is, which fixes its version.
+import { randomBytes } from "node:crypto";
 import type { Write } from "./delivery.js";
+import type { Home } from "./outlet.js";
 import type { Argument } from "./resp.js";
 import type { Session } from "./session.js";
 import { eraOf, seal, unseal } from "./token.js";
@@ -10,6 +15,8 @@ import { eraOf, seal, unseal } from "./token.js";
 const ABOVE_TOKEN = 2n;
 const FORMATS = [0x01, 0x02, 0x75, 0x76];
 const NO_PAST = Buffer.alloc(2);
+/** For a session that no server has answered. The first to see its token gives it an era. */
+const NO_ERA = Buffer.of(2);
 
 const timeOf = (body: Buffer) => body.readBigUInt64LE(4) >> 8n;
 
@@ -19,8 +26,20 @@ interface Sent {
   write: Write;
   /** The tokens that it has. */
   sent: readonly string[];
-  /** Picks its cluster, where a session may have several. */
-  mark?: string;
+  home: Home;
+}
+
+interface Held {
+  home: Home;
+  id?: string;
+}
+
+/** The ID of the first step of a message that was stamped at this time. */
+function stampedId(cluster: number, time: bigint): string {
+  const body = randomBytes(20);
+  body.writeUInt32LE(cluster);
+  body.writeBigUInt64LE(time, 4);
+  return `m${seal(body)}+0`;
 }
 
 /** A session's writes that await an answer. A call cannot be cancelled, so its caller may have stopped waiting for any. */
@@ -28,6 +47,8 @@ export class Unanswered {
   /** Those that the session's time has yet to pass. */
   readonly #ahead = new Set<Sent>();
   readonly #byKey = new Map<Argument, Set<Sent>>();
+  /** Those that have yet to leave, and have no stamp. */
+  readonly #held = new Set<Held>();
   /** The time of the token that it last made for each cluster and era. The next takes that one's place. */
   readonly #passed = new Map<string, bigint>();
 
@@ -43,6 +64,13 @@ export class Unanswered {
       if (this.leaving === all) this.leaving = undefined;
     }));
     return left;
+  }
+
+  /** Lists a write that cannot leave yet, until the call that this returns. That gives its ID, if it has been stamped. */
+  hold(home: Home): () => string | undefined {
+    const held: Held = { home };
+    this.#held.add(held);
+    return () => (this.#held.delete(held), held.id);
   }
 
   /** Lists a write until the call that this returns. */
@@ -61,6 +89,12 @@ export class Unanswered {
 
   passAll(): void {
     for (const entry of this.#ahead) this.#pass(entry);
+    for (const held of this.#held) {
+      const { cluster, now } = held.home.region;
+      if (cluster === undefined) continue;
+      this.#held.delete(held);
+      held.id = stampedId(cluster, this.#passTime(held.home, this.session.tokens(), Math.floor(1000 * now))!);
+    }
   }
 
   passThoseOf(keys: readonly Argument[]): void {
@@ -76,23 +110,30 @@ export class Unanswered {
   }
 
   #pass(entry: Sent): void {
-    const { write, sent, mark } = entry;
+    const { write, sent, home } = entry;
     if (write.idMicros === undefined) return;
     this.#ahead.delete(entry);
-    const isOwn = (body: Buffer) => mark === undefined || body.readUInt32LE(1) === parseInt(mark.slice(5, 13), 16);
+    this.#passTime(home, sent, write.idMicros);
+  }
+
+  /** Moves the session past the version of a write with these tokens and an ID of this time, and returns its new time. */
+  #passTime({ region, severalClusters }: Home, sent: readonly string[], idMicros: number): bigint | undefined {
+    const isOwn = (body: Buffer) => !severalClusters || body.readUInt32LE(1) === region.cluster;
     const bodies = sent.flatMap((token) => unseal(token) ?? []).filter((body) => FORMATS.includes(body[0]!) && isOwn(body));
     const [first] = bodies;
-    if (!first) return;
+    const cluster = first?.readUInt32LE(1) ?? region.cluster;
+    if (cluster === undefined) return undefined;
     const tokenAt = (time: bigint) => {
       const header = Buffer.alloc(12, 1);
       header.writeBigUInt64LE(time << 8n, 4);
-      first.copy(header, 1, 1, 5);
-      return seal(Buffer.concat([header, eraOf(first), NO_PAST]));
+      header.writeUInt32LE(cluster, 1);
+      return seal(Buffer.concat([header, first ? eraOf(first) : NO_ERA, NO_PAST]));
     };
     const [kind, times] = [tokenAt(0n), bodies.map(timeOf)];
     const last = this.#passed.get(kind) ?? 0n;
-    const time = latest([last, BigInt(write.idMicros), latest(times) + ABOVE_TOKEN]);
+    const time = latest([last, BigInt(idMicros), ...times.map((time) => time + ABOVE_TOKEN)]);
     this.#passed.set(kind, time);
     this.session.advance([last, ...times].map(tokenAt), tokenAt(time));
+    return time;
   }
 }

@@ -184,3 +184,11 @@ inSession("the fake caches an absence until it expires or is invalidated", async
   await cache.invalidate("BA");
   assert.deepEqual(await read(), [null, null, 3]);
 });
+
+inSession("a script's earlier writes stand after its error", async () => {
+  const fake = new FakeClient();
+  fake.define("fails", (call) => (call("SET", "held"), call("INCRBY", 1), call("DEL")));
+  const cache = fake.using(new Session());
+  await assert.rejects(cache.eval("k", "fails"), { code: "ERR" });
+  assert.equal(String(await cache.get("k")), "held");
+});

@@ -8,8 +8,9 @@ import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { WebSocket, WebSocketServer } from "ws";
 import { Gate, MAX_WAITING_LENGTH } from "../src/gate.js";
-import { Client, FakeClient, type Handle, HEADER, middleware, requestHeaders, Session } from "../src/index.js";
+import { Client, FakeClient, type Handle, HEADER, middleware, requestHeaders, Session, WaypointError } from "../src/index.js";
 import { Outlet } from "../src/outlet.js";
+import type { Backend } from "../src/region.js";
 import { serve, service, signal } from "./serve.js";
 
 const FAR_MARK = "open-0000000102";
@@ -110,6 +111,21 @@ test("a WebSocket whose server sends no token is refused", async (t) => {
   const socket = new WebSocket(`ws://127.0.0.1:${(server.address() as AddressInfo).port}`, { headers: requestHeaders(new Session()) });
   t.after(() => (socket.terminate(), server.close()));
   await assert.rejects(once(socket, "open"), { code: "NOTOKEN" });
+});
+
+test("another cluster's outage ends only the streams of sessions that use it", async (t) => {
+  const connect = () => Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, severalClusters: true, timeoutMs: 60_000 });
+  const [other, used] = [await connect(), await connect()];
+  t.after(() => (other.close(), used.close()));
+  const down = Reflect.get(other, "region") as Backend;
+  Object.defineProperties(down, { mark: { value: "open-0000000101" }, cluster: { value: 1 } });
+  t.mock.method(down, "run", () => Promise.reject(new WaypointError("UNAVAILABLE", "the cluster is down")));
+  const cache = used.using(new Session());
+  const outlet = new Outlet(cache.session);
+  await cache.set("beside an outage", "v");
+  await outlet.cover();
+  cache.session.merge("open-0000000102");
+  await assert.rejects(async () => outlet.cover(), { code: "UNAVAILABLE" });
 });
 
 // Reading a stream that ends with its connection gives a session that mark.

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Clock } from "../src/clock.js";
-import { Client, FakeClient, HEADER, Session } from "../src/index.js";
+import { Client, FakeClient, HEADER, Session, type WaypointError } from "../src/index.js";
 import type { Backend } from "../src/region.js";
 import { signal } from "./serve.js";
 
@@ -60,14 +60,53 @@ test("a write that waits for a sync leaves before the session's later writes and
   assert.equal(order[0], "given up");
 });
 
-test("a token that is exported beside a write that waits for a sync passes that write", { todo: "the write has no version yet" }, async (t) => {
+for (const begun of [false, true]) {
+  for (const syncs of [false, true]) {
+    test(`the token of a ${begun ? "used" : "new"} session passes a write that ${syncs ? "waits for a sync" : "has just been called"}`, async (t) => {
+      const connect = () => Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+      const [first, second, answered, key] = [await connect(), await connect(), signal(), `exported ${begun} ${syncs}`];
+      t.after(() => (first.close(), second.close()));
+      const region = Reflect.get(first, "region") as Backend;
+      const run = region.run.bind(region);
+      t.mock.method(region, "run", async (...args: Parameters<Backend["run"]>) => (args[0] === "WP.SYNC" ? run(...args).finally(() => answered.promise) : run(...args)));
+      const cache = first.using(new Session());
+      if (begun) await cache.set(key, "before");
+      if (syncs) cache.session.merge("open");
+      const givenUp = cache.set(key, "given up").catch((error: WaypointError) => assert.equal(error.code, "STALE"));
+      const callee = second.using(Session.import(cache.session.export().replace(".open", ""))); // as if the mark's region were its own
+      const { now } = region;
+      const slow = t.mock.getter(Clock.prototype, "now", () => now - 20_000);
+      await callee.set(key, "later");
+      slow.mock.restore();
+      answered.resolve();
+      await givenUp;
+      await callee.sync();
+      assert.equal(String(await callee.get(key)), "later");
+    });
+  }
+}
+
+test("writes that were stamped as they waited for a sync are made, in order", async (t) => {
   const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
   t.after(() => client.close());
   const cache = client.using(new Session());
-  await cache.set("exported", "before");
-  const givenUp = client.using(cache.session.merge("open")).set("exported", "given up");
-  const callee = client.using(Session.import(cache.session.export().replace(".open", ""))); // as if the mark's region were its own
-  await Promise.all([givenUp, callee.set("exported", "later")]);
-  await callee.sync();
-  assert.equal(String(await callee.get("exported")), "later");
+  await cache.atomic(["a", "b", "c"].map((name) => ({ key: `stamped ${name}`, value: "before" })));
+  cache.session.merge("open");
+  const writes = [cache.set("stamped a", "first"), cache.set("stamped a", "second", { ttlMs: 600_000 }), cache.del("stamped b"), cache.atomic([{ key: "stamped c", value: "whole" }])];
+  cache.session.export();
+  await Promise.all(writes);
+  assert.deepEqual((await cache.mget(["stamped a", "stamped b", "stamped c"])).map(String), ["second", "null", "whole"]);
+});
+
+test("a write looks at no key of the other writes under way", () => {
+  const { unanswered } = new Session();
+  let looks = 0;
+  const counted = (keys: string[]) => new Proxy(keys, { get: (...args) => (looks++, Reflect.get(...args)) });
+  const [batches, size] = [8, 100];
+  for (let batch = 0; batch < batches; batch++) {
+    const keys = counted(Array.from({ length: size }, (_, i) => `${batch}:${i}`));
+    unanswered.passThoseOf(keys);
+    unanswered.add(keys, { write: {}, sent: [], home: { region: {} as Backend, severalClusters: false } });
+  }
+  assert.ok(looks < 10 * batches * size, `it took ${looks} looks`);
 });

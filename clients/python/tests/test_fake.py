@@ -1,6 +1,7 @@
 """The fake gives no older rows than servers would, and refuses the messages that they do."""
 
 import pytest
+from conftest import fails
 
 from waypoint import MessageId, Session, WaypointError, message_headers
 from waypoint.testing import Fake
@@ -43,3 +44,11 @@ def test_fake_counts_a_ttl_from_the_sending() -> None:
     assert fake.client.get("hold") == b"held"
     fake.advance(1)
     assert fake.client.get("hold") is None
+
+
+def test_scripts_earlier_writes_stand_after_its_error(fake: Fake) -> None:
+    fake.define("fails", lambda call, _: (call("SET", "held"), call("INCRBY", 1), call("DEL")))
+    with Session():
+        with fails("ERR"):
+            fake.client.eval("k", "fails")
+        assert fake.client.get("k") == b"held"

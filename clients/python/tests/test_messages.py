@@ -7,8 +7,9 @@ from collections.abc import Iterator
 import pytest
 from conftest import Cluster, fails
 
-from waypoint import HEADER, MESSAGE_HEADER, AsyncClient, Client, MessageId, Session, message_headers
+from waypoint import HEADER, MESSAGE_HEADER, AsyncClient, Client, MessageId, Session, WaypointError, message_headers
 from waypoint._clock import Clock
+from waypoint._message import _time_of
 from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
@@ -99,3 +100,22 @@ def test_late_message_loses_in_the_fake_to_later_writes_and_steps(fake: Fake) ->
     fake.advance(61)
     with fails("BADID"):
         fake.client.delete("steps", write_id=MessageId(headers, step=2))
+
+
+def test_missing_stamp_voids_earlier_stamps_and_no_later_one(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def refuse(*_: object) -> str:
+        raise WaypointError("UNAVAILABLE", "the cluster is down")
+
+    monkeypatch.setattr("waypoint._clock.Clock.jumped", lambda _: False)
+    with Client(cluster.addrs, timeout=60) as cache:
+        earlier = list(cache.message_headers().items())
+        cache.delete("voided")  # it reads the time, if a stall has put that off
+        with monkeypatch.context() as outage:
+            outage.setattr(cache._commands, "stamp", refuse)
+            copied = [*earlier, *message_headers().items()]
+        with fails("BADID"):
+            MessageId(copied, step=0)
+        voided_until = int(copied[-1][1].removeprefix("none-"))
+        while _time_of((fresh := cache.message_headers())[MESSAGE_HEADER]) <= voided_until:
+            time.sleep(0.05)
+        assert MessageId([*fresh.items(), *copied], step=0) == MessageId(fresh, step=0)

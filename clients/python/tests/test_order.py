@@ -41,7 +41,6 @@ def test_cancelled_writes_add_one_token_in_all(cluster: Cluster, session: Sessio
     assert session._count() <= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new session has no token whose time could move")
 @pytest.mark.usefixtures("session")
 def test_write_beats_an_unanswered_first_call_through_a_slower_clock(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch

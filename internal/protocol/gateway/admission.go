@@ -47,7 +47,7 @@ func (g *Gateway) Admit(t *token.Token) error {
 		return errStarting
 	case lead > nodeview.MaxLead:
 		return g.whyAhead(t)
-	case t.Cluster == 0:
+	case t.Cluster == 0 || t.Era == token.NoEra:
 		t.Cluster, t.Era = g.env.Map.Cluster, g.env.Era
 	}
 	t.DateBypass(g.env.Now)

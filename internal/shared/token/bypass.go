@@ -47,6 +47,23 @@ func BypassOf(key []byte) string { return string(Bypass{Keys: bitOf(key)}.append
 // HasBypass reports whether any of the tokens that a text joins has a bypass.
 func HasBypass(text string) bool { return strings.HasPrefix(text, "d") || strings.Contains(text, ".d") }
 
+// UndatedBypass returns a text with just the bypasses in another that have no time yet, or "" if it has none.
+func UndatedBypass(text string) string {
+	var undated Bypass
+	for part := range strings.SplitSeq(text, ".") {
+		if !HasBypass(part) {
+			continue
+		}
+		if t, err := Parse([]byte(part)); err == nil && t.Bypass.At == 0 {
+			undated.merge(t.Bypass)
+		}
+	}
+	if undated.Keys == 0 {
+		return ""
+	}
+	return string(undated.appendText(nil))
+}
+
 // Covers reports whether the session may have bypassed the cache for key.
 func (b Bypass) Covers(key []byte) bool { return b.Keys != 0 && b.Keys&bitOf(key) != 0 }
 

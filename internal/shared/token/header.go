@@ -77,7 +77,7 @@ func (header Marked) DateBypass(now stamp.Time) {
 }
 
 // predatesBypass reports whether t has bypassed the cache again, perhaps for the same keys. A header
-// whose bypass has no time yet cannot show that, so clients also count their own.
+// whose bypass has no time yet cannot show that, so its receiver takes that bypass anew with each read.
 func (header Marked) predatesBypass(t Token) bool {
 	return slices.ContainsFunc(header.tokens, func(h Token) bool {
 		return h.Cluster == t.Cluster && h.Bypass.At != 0 && t.Bypass.At > h.Bypass.At+bypassSpread

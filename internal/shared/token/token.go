@@ -18,6 +18,10 @@ const MaxRecent = 5
 // MixedEras is an Era that no cluster is ever in.
 const MixedEras stamp.Time = 1
 
+// NoEra is the Era of a token that a client has made for a session that no server has answered. It has
+// only a time, so like a new session it takes the Era of whatever it meets first.
+const NoEra stamp.Time = 2
+
 // Token summarises a causal past. The zero Token is a new session.
 type Token struct {
 	// Cluster identifies the cluster that issued the token; zero in a new one.
@@ -80,9 +84,9 @@ func (t *Token) Saw(past *stamp.Vector, now stamp.Time) {
 
 // Merge makes t the join of t and o. They must be of one cluster, or new.
 func (t *Token) Merge(o *Token) {
-	if t.Cluster == 0 {
+	if t.Cluster == 0 || t.Era == NoEra && o.Cluster != 0 {
 		t.Cluster, t.Era = o.Cluster, o.Era
-	} else if o.Cluster != 0 && o.Era != t.Era {
+	} else if o.Cluster != 0 && o.Era != t.Era && o.Era != NoEra {
 		t.Era = MixedEras
 	}
 	t.Visited |= o.Visited

@@ -66,6 +66,7 @@ func TestJoinedTokensKeepAnEraOnlyIfAllShareIt(t *testing.T) {
 	in := func(era stamp.Time) string { return (&Token{Cluster: 1, Era: era, Now: 5}).String() }
 	for text, want := range map[string]stamp.Time{
 		"new." + in(70) + ".new." + in(70): 70, in(0) + "." + in(70): MixedEras, in(90) + "." + in(70) + "." + in(70): MixedEras,
+		in(NoEra) + ".new": NoEra, in(NoEra) + "." + in(70): 70, in(0) + "." + in(NoEra): 0,
 	} {
 		if got, err := Parse([]byte(text)); err != nil || got.Era != want {
 			t.Errorf("%s is of era %d, %v; want %d", text, got.Era, err, want)

@@ -8,7 +8,7 @@ import time
 MAX_DOUBT = 0.05
 """The longest round trip that tells the time well enough, and the largest jump of the wall clock that is ignored."""
 
-_REFRESH = 10.0
+_REFRESH, _TRUSTED = 10.0, 600.0
 ID_LIFE = 60.0  # how long after its time servers take an ID
 _MAX_LEAD = 0.1  # the most that an ID is dated ahead; servers allow 250 ms
 
@@ -32,6 +32,10 @@ class Clock:
 
     def now(self) -> float:
         return self._offset + time.monotonic()
+
+    def known(self) -> float | None:
+        """The time, unless it has never been read, or was read too long ago to be within 0.2 s."""
+        return None if time.monotonic() - self._read_at > _TRUSTED or self.jumped() else self.now()
 
     def due(self) -> bool:
         return time.monotonic() - self._read_at > _REFRESH or self.jumped()

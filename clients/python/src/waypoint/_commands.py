@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
+from . import _undecided
 from ._bypass import Fallbacks
 from ._doubt import denies_write
 from ._group import group_key
@@ -18,7 +19,7 @@ from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
-from ._unanswered import pass_write
+from ._unanswered import cluster_in, pass_write
 from ._warm import Keys, Progress, Warmed, Warmer, WarmLoader
 from ._words import (
     MAX_KEYS,
@@ -111,9 +112,17 @@ class Commands:
             write = Write(shortest / 1000, lapsed=[*words, "LATE"])
             await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
-    async def do(self, key: str, command: Sequence[Word], write_id: MessageId | None = None) -> Any:
+    async def do(
+        self,
+        key: str,
+        command: Sequence[Word],
+        write_id: MessageId | None = None,
+        quick: bool = False,
+        session: Session | None = None,
+    ) -> Any:
         own_id, write = _identified([], Write(), write_id)
-        return _unless_failed(*await self._call(["WP.DO", key_word(key)], [*own_id, *command_words(command)], write))
+        after = [*own_id, *command_words(command)]
+        return _unless_failed(*await self._call(["WP.DO", key_word(key)], after, write, quick, session))
 
     async def read(self, key: str, command: Sequence[Word]) -> Any:
         return _unless_failed(*await self._call(["WP.READ", key_word(key)], command_words(command)))
@@ -257,7 +266,11 @@ class Commands:
         """Moves the session past the reply, and returns what follows its token."""
         session._last_client = self
         try:
-            reply = await self.run(words, write, patience)
+            if words[0] == "WP.DO" and not write:  # it has a message's ID
+                with _undecided.noted(words):
+                    reply = await self.run(words, write, patience)
+            else:
+                reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]
             self._merger.last_token = token = token.decode()
             session._advance(sent, token)
@@ -265,8 +278,8 @@ class Commands:
             if isinstance(error, WaypointError):
                 session._note_failure(error)
             if write and write.id_micros and not (isinstance(error, WaypointError) and denies_write(error)):
-                own = self._merger.last_token if self.backend.several_clusters else None
-                pass_write(session, sent, write.id_micros, own)
+                cluster = cluster_in(self._merger.last_token, self.backend.mark())
+                pass_write(session, sent, write.id_micros, cluster, self.backend.several_clusters)
             raise
         await self._merger.after_call(session, patience)
         return values

@@ -11,7 +11,7 @@ import random
 import re
 from collections.abc import Iterable
 
-from ._token import NEW, is_mark, is_region_mark, is_whole
+from ._token import NEW, is_mark, is_region_mark, is_whole, undated_bypasses
 from .errors import WaypointError
 from .session import Session
 
@@ -87,7 +87,10 @@ class Browser:
         current = [part for part in current if part not in lasting]
         # A mark's cookie is left to expire: an overlapping response may have set it again, for later writes.
         replaced = [part for part in self._brought if part not in current and (broken or not is_mark(part))]
-        given = [part for part in current if replaced or is_mark(part) or part not in self._brought]
+        # A mark, or a fallback that has no time, may stand for more than it did when its cookie was set.
+        given = [
+            part for part in current if replaced or part not in self._brought or is_mark(part) or undated_bypasses(part)
+        ]
         # Overlapping responses pick different ones, and so remove more between them.
         removed = random.SystemRandom().sample(replaced, min(len(replaced), _MAX_REMOVALS))
         # Only a Secure cookie can come back with a POST from another site, such as a bank's. Browsers send

@@ -41,9 +41,13 @@ def closed(client: Commands) -> None:
     holding(_lock, lambda: _open.pop(client, None))
 
 
+def all_open() -> list[Commands]:
+    return holding(_lock, lambda: list(_open))
+
+
 async def of(session: Session, run: Runner, given: Commands | None = None) -> list[Commands]:
     """The given client, the session's last, or else the oldest. If that has several clusters, also one of each."""
-    clients = holding(_lock, lambda: list(_open))
+    clients = all_open()
     first = given or (session._last_client if session._last_client in clients else next(iter(clients), None))
     if not first or not first.backend.several_clusters:
         return [first] if first else []

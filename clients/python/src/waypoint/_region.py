@@ -52,6 +52,9 @@ class Backend(Protocol):
     async def now(self) -> float:
         """Cluster time."""
 
+    def known_time(self) -> float | None:
+        """The same, if that needs no server."""
+
     def mark(self) -> str | None:
         """That of the client's own region, if it has ever answered."""
 
@@ -145,6 +148,9 @@ class Region:
             await self._read_time(time.monotonic() + _QUICK)
         return self._clock.now()
 
+    def known_time(self) -> float | None:
+        return self._clock.known()
+
     def mark(self) -> str | None:
         return self._mark.text
 
@@ -153,9 +159,12 @@ class Region:
 
     async def read_mark(self) -> None:
         quick = self._mark.was_asked_for
+        await self._read_mark(self.deadline(quick), quick)
+
+    async def _read_mark(self, deadline: float, quick: bool) -> None:
         self._mark.asking()
         try:
-            reply, _ = await self._run(Request(["WP.PIN", NEW], self.deadline(quick), quick=quick))
+            reply, _ = await self._run(Request(["WP.PIN", NEW], deadline, quick=quick))
             self._mark.told(reply.decode())
         except WaypointError:
             self._mark.failed()
@@ -168,6 +177,8 @@ class Region:
             await self._read_map(request.deadline)
         if request.write and self._clock.due():
             await self._read_time(request.deadline)
+        if request.write and not self._mark.text and self._mark.is_due():  # it names the cluster; see _unanswered.py
+            await self._read_mark((time.monotonic() + request.deadline) / 2, quick=True)
         if not str(request.words[0]).startswith("WP."):
             return await self._read_plainly(request, wait)
         detour = self._detours.of(request.words)
@@ -242,3 +253,5 @@ class Region:
             if addrs:  # its fallbacks may have to stand in for it
                 await self._ask_region(source, request.deadline)
             self._map_due = time.monotonic() + _MAP_LIFE
+            if self._clock.known() is None:  # an outage will need it; see _stamps.py
+                await self._read_time(request.deadline)

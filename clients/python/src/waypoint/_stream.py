@@ -12,7 +12,17 @@ from typing import Any
 from . import _homes
 from ._commands import Commands
 from ._locks import holding, locked
-from ._token import ALL, COPY_MARK, NEW, SEPARATOR, is_mark_for_all, is_region_mark
+from ._token import (
+    ALL,
+    COPY_MARK,
+    NEW,
+    SEPARATOR,
+    cluster_of,
+    is_mark_for_all,
+    is_region_mark,
+    names_cluster_of,
+    undated_bypasses,
+)
 from .errors import WaypointError
 from .session import Session
 
@@ -23,26 +33,24 @@ class Outlet:
     def __init__(self, session: Session, run: _homes.Runner, client: Commands | None = None) -> None:
         self._session, self._run, self._client = session, run, client
         self._lock = session._lock
-        self._homes: list[Commands] = []
+        self._homes: dict[Commands, str] = {}  # with their marks
         self._heard: list[str] = []
         self._failure: WaypointError | None = None
 
     async def open(self) -> list[str]:
         """Returns the parts of the header."""
-        own = []
         for home in await _homes.of(self._session, self._run, self._client):
             if mark := await _homes.mark_of(home, self._run):
-                self._homes.append(home)
-                own.append(mark)
+                self._homes[home] = mark
         self._bypasses = self._session._bypasses
         self._pinned = past = self._session._past()
-        header = list(dict.fromkeys([*(past.tokens or [NEW]), *past.marks, *own]))
+        header = list(dict.fromkeys([*(past.tokens or [NEW]), *past.marks, *self._homes.values()]))
         self._named = [part for part in header if part != ALL]  # a receiver takes that only once
         return header
 
     def hear(self, header: str) -> Callable[[], None] | None:
         """Merges the header of a peer that streams too, and need not be told what it has told us. See `renewer`."""
-        self._heard = SEPARATOR.split(header)
+        self._heard = [*SEPARATOR.split(header), *undated_bypasses(header)]
         self._from_peer(partial(self._session._relay, header))
         renew = renewer(self._session, header)
         return partial(self._from_peer, renew) if renew else None
@@ -71,7 +79,7 @@ class Outlet:
                 raise WaypointError("ERR", "it has since used a row that the cache did not take")
             if not self._homes:
                 raise WaypointError("UNAVAILABLE", "open a Waypoint client in this process that can reach its region")
-            for home in self._homes:
+            for home in self._behind({*past.tokens} - {*pinned.tokens}, {*past.marks} - {*self._named}):
                 await self._run(home, lambda client: client.pin(past, ".".join(self._named)))
         except WaypointError as error:
             self._failure = WaypointError(
@@ -80,13 +88,27 @@ class Outlet:
             raise self._failure from error
         self._pinned = past
 
+    def _behind(self, tokens: set[str], marks: set[str]) -> list[Commands]:
+        """Leaves out the clusters in which the session has gained nothing, so that their outages end no stream."""
+        behind = [
+            home
+            for home, own in self._homes.items()
+            if any(names_cluster_of(own, token) for token in tokens)
+            or any(is_mark_for_all(mark) or cluster_of(mark) == cluster_of(own) for mark in marks)
+        ]
+        return behind or [*self._homes][:1]  # any server will say why the header cannot stand for the gain
+
 
 def renewer(session: Session, header: str | None) -> Callable[[], None] | None:
     """What the receiver calls after each read, before the application gets the bytes. A whole body needs nothing."""
     marks = ".".join(filter(is_region_mark, SEPARATOR.split(header or "")))
     if header and header.endswith(COPY_MARK):  # its sender pins nothing
         marks = ALL
-    return (lambda: session.merge(marks)) if marks else None
+    if not marks:
+        return None
+    bypasses = undated_bypasses(header or "")  # each stands for the later fallbacks of its keys too
+    session._advance((), ".".join([NEW, *bypasses]))  # a stream that relays this one must begin with them
+    return partial(session.merge, ".".join([marks, *bypasses]))
 
 
 class WatchedFile:

@@ -48,6 +48,18 @@ def era_of(body: bytes) -> bytes:
     return body[at : _past_varint(body, at)]
 
 
+def undated_bypasses(text: str) -> list[str]:
+    """A part for each of its fallbacks to the database that no server has given a time."""
+    parts = [part for part in SEPARATOR.split(text) if part.startswith("d")]
+    bare = [part for part in parts if re.fullmatch(_FALLBACK, part)]
+    for body in filter(None, map(unseal, parts)):
+        age_at = _past_varint(body, _HEADER_BYTES)
+        others = sum((byte & 0x7F) << 7 * i for i, byte in enumerate(body[_HEADER_BYTES:age_at]))
+        if body[age_at:].startswith(b"\0"):
+            bare.append(f"db-{~others & _MASK:016x}")
+    return bare
+
+
 def _past_varint(body: bytes, at: int) -> int:
     while body[at : at + 1] >= b"\x80":
         at += 1

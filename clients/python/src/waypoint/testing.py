@@ -107,6 +107,9 @@ class _Model:
     def mark(self) -> str:
         return _MARK + os.urandom(8).hex()
 
+    def known_time(self) -> None:
+        pass
+
     def mark_is_due(self) -> bool:
         return False
 
@@ -214,7 +217,10 @@ class _Model:
         if command[0].upper() != b"EVAL":
             reply = state.call(*command)
         elif script := self.scripts.get(command[1]):
-            reply = script(state.call, list(command[2:]))
+            try:
+                reply = script(state.call, list(command[2:]))
+            except WaypointError as error:  # its earlier writes stand
+                reply = error
         else:
             raise WaypointError("ERR", "the fake runs no Lua; give it a function for this script with define")
         if state == self._state(place):

@@ -1,0 +1,115 @@
+//go:build node
+
+package conformance
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+func init() {
+	addStory("a write beats the session's first call, which had no answer", unansweredFirstCall)
+	addStory("a stream's fallback that has no time comes again with each read", undatedFallback)
+	addStory("a fallback that has no time gets its cookie again", fallbackInACookie)
+	addStory("a callee's reply gives no time to its caller's fallback", fallbackBesideACall)
+	addStory("a missing stamp voids no later one", voidedStamps)
+}
+
+// The second write is another service's, whose clock is slow. Its session must be of the present era.
+func unansweredFirstCall(s *stage) {
+	unanswering := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		reply := pass()
+		if slices.Contains(words, "ID") {
+			return resp.AppendError(nil, "UNSURE as the story has it")
+		}
+		return reply
+	})
+	_, got, passed := s.post("/run", []string{token.New}, encode(unanswering, s.set("k", "given up")))
+	if !strings.Contains(got, "UNSURE") {
+		s.Fatalf("the first write gave %q", got)
+	}
+	s.token = passed
+	s.want("ok ok acknowledged", s.skewed(-20*time.Second), s.set("k", "acknowledged"), step{Op: "sync"}, s.get("k"))
+	if era := testutil.Must(token.Parse([]byte(s.token))).Era; era != 0 {
+		s.Errorf("the session is of era %d", era)
+	}
+}
+
+// A service that the sender calls may fall back for the same key at any time, and no token would show that.
+func undatedFallback(s *stage) {
+	node, key := resptest.Dial(s.T, s.east[0]), []byte(s.key("fare"))
+	begun, mark := string(node.Do("WP.MERGE", token.New).Text), string(node.Do("WP.PIN", token.New).Text)
+	bare := token.BypassOf(key)
+	for _, header := range []string{bare, new(testutil.Must(token.Parse([]byte(begun + "." + bare)))).String()} {
+		var undated atomic.Bool
+		watched := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+			if words[0] == "WP.SYNC" {
+				text, _ := token.CutMarks(words[1])
+				sent, _ := token.Parse([]byte(text))
+				undated.Store(sent.Bypass.Covers(key) && sent.Bypass.At == 0)
+			}
+			return pass()
+		})
+		wait, meet := s.meeting()
+		sender := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(client.Header, header+"."+mark)
+			for range 2 {
+				_, _ = io.WriteString(w, "row\n")
+				_ = http.NewResponseController(w).Flush()
+				meet()
+			}
+		}))
+		s.token = token.New
+		s.want("nil met nil met", watched, step{Op: "listen", URL: sender, Steps: []step{s.get("k"), wait}})
+		if !undated.Load() {
+			s.Errorf("with the header %s, the second read left the fallback its first time", header)
+		}
+	}
+}
+
+// The middle message left in an outage, with a copy of the first one's headers.
+func voidedStamps(s *stage) {
+	first, last := s.publish().headers[client.MessageHeader], s.publish().headers[client.MessageHeader]
+	stamped, _ := token.FindMessageStamp(token.ClusterOf(s.token), []byte(first))
+	void := fmt.Sprint("none-", int64(stamped.Time))
+	for _, spellings := range [][2]string{{client.MessageHeader, "Waypoint-Message"}, {"Waypoint-Message", client.MessageHeader}} {
+		beside := func(stamp string) message { return message{map[string]string{spellings[0]: stamp, spellings[1]: void}} }
+		s.want("!BADID", s.east, beside(first).identify(0, s.set("k", "copied")))
+		s.want("ok fresh", s.east, beside(last).identify(0, s.set("k", "fresh")), s.get("k"))
+	}
+}
+
+// The callee's reply has the first fallback with a time. The same text may have come again meanwhile.
+func fallbackBesideACall(s *stage) {
+	node, key := resptest.Dial(s.T, s.east[0]), []byte(s.key("fare"))
+	callee := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.Header, string(node.Do("WP.MERGE", r.Header.Get(client.Header)).Text))
+		w.Header().Set("Waypoint-Sender", r.Header.Get("Waypoint-Sender"))
+		_, _ = io.WriteString(w, "seats")
+	}))
+	s.token = token.BypassOf(key)
+	s.want("seats", s.east, step{Op: "call", URL: callee})
+	if after := testutil.Must(token.Parse([]byte(s.token))); !after.Bypass.Covers(key) || after.Bypass.At != 0 {
+		s.Errorf("the session took the callee's time for its fallback: %+v", after.Bypass)
+	}
+}
+
+func fallbackInACookie(s *stage) {
+	b, name := s.browser(), "wp."+token.BypassOf([]byte(s.key("fare")))
+	b.jar.SetCookies(b.site, []*http.Cookie{{Name: name, Value: "1"}})
+	got := b.ask(http.MethodGet, s.east, step{Op: "fallbacks"}).cookies
+	if !slices.ContainsFunc(got, func(c *http.Cookie) bool { return c.Name == name && c.MaxAge > 0 }) {
+		s.Errorf("got the cookies %v", got)
+	}
+}

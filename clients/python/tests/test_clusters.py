@@ -1,0 +1,34 @@
+import ssl
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, fails
+
+from waypoint import MESSAGE_HEADER, Client, Session, WaypointError, _homes
+from waypoint._io import finish
+from waypoint._stream import Outlet
+
+
+def test_outage_of_an_unused_cluster_stops_no_message_or_stream(
+    cluster: Cluster, session: Session, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse(*_: object) -> str:
+        raise WaypointError("UNAVAILABLE", "the cluster is down")
+
+    tls = ssl.create_default_context(cafile=Path(cluster.keys, "ca.pem"))
+    password = Path(cluster.keys, "client-password").read_text().strip()
+    with (
+        Client([cluster.secured], several_clusters=True, tls=tls, password=password, timeout=60) as unused,
+        Client(cluster.addrs, several_clusters=True, timeout=60) as used,
+    ):
+        monkeypatch.setattr(unused._commands, "stamp", refuse)
+        monkeypatch.setattr(unused._commands, "pin", refuse)
+        finish((outlet := Outlet(session, _homes.blocking)).open())
+        assert used.message_headers()[MESSAGE_HEADER].startswith("m")
+        with fails("UNAVAILABLE"):
+            unused.message_headers()
+        used.set("beside an outage", "v")
+        finish(outlet.settle())
+        unused.get("beside an outage")
+        with fails("LATEWRITE"):
+            finish(outlet.settle())

@@ -1,0 +1,29 @@
+# Unanswered writes that had no version to pass
+
+**Found by** independent models testing the clients. Both are what [the first fix](a-write-after-an-unanswered-one.md) left: a write with no answer beat its session's later write in another service.
+
+## A session's first call
+
+**Cause.** The session had no token whose time could move, and a token that the client made up would have had the wrong era, and so a needless `LOST`.
+
+| option | verdict |
+| --- | --- |
+| Begin each such session with `WP.MERGE new` | A round trip for every first write, and overload could not turn the session away. |
+| Keep a new session's token in the client, and take its era | That is out of date just after a loss, which is when writes go unanswered. |
+| **An era that means "none yet"** | Chosen. The token has only a time. A merge gives it the other token's era, and a node gives it the present one. |
+
+The client takes the cluster from its region's mark. A Python client now reads that before its first write, which costs one round trip in its life. A Go client of 2ca5181a that merges such a token with another gets mixed eras, which matters only after a loss of data.
+
+## A Node.js write that waits for a sync
+
+**Cause.** Its version lies above the token that the sync will bring, so nothing could be passed when the session's token left first.
+
+| option | verdict |
+| --- | --- |
+| Hold the response until the write has left | It takes the whole timeout in a cut, which is what the caller had stopped waiting for. `export` cannot wait at all. |
+| Fail the write | It breaks a program that exports the token and then awaits the write. |
+| **Stamp the write as the token leaves, as a message is stamped** | Chosen. That fixes its version, and the token passes it. |
+
+Such a write gets `STALE` if its sync shows a later write of its key. We looked for a way to call that a success, but a write from before the call can have a later version, by a fast clock. It gets `BADID` if its TTL ends before it leaves. A write that has nothing to wait for now leaves within the call, so the caller's next statement finds it under way.
+
+**Tests.** The conformance story "a write beats the session's first call, which had no answer", `test_write_beats_an_unanswered_first_call_through_a_slower_clock`, and the last cases of `order.test.ts`.
