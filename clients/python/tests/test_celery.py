@@ -1,4 +1,5 @@
 from collections.abc import Iterator
+from contextlib import suppress
 from queue import Queue
 from typing import Any
 
@@ -45,10 +46,21 @@ def write_and_retry(task: Any, key: str) -> bool:
 
 
 @app.task(bind=True)
-def count_and_retry(task: Any, key: str) -> int:
-    count = cache.incr(key, write_id=MessageId(task.request.headers, step=0))
-    if task.request.retries == 0:
-        raise task.retry(countdown=0)  # as it would if the reply had been lost
+def count_and_retry(task: Any, key: str, attempts: list[str]) -> int:
+    async def fail(words: Any, *rest: Any) -> Any:
+        if attempt == "refused":
+            raise WaypointError("OOM", "the shard is full")
+        await run(words, *rest)
+        raise WaypointError("TRYAGAIN", "the reply was lost")
+
+    attempt, run, count = attempts[task.request.retries], cache._commands.run, 0
+    with pytest.MonkeyPatch.context() as patch, suppress(WaypointError):
+        if attempt in ("lost", "refused"):
+            patch.setattr(cache._commands, "run", fail)
+        if attempt != "skipped":
+            count = cache.incr(key, write_id=MessageId(task.request.headers, step=0))
+    if task.request.retries + 1 < len(attempts):
+        raise task.retry(countdown=0, max_retries=len(attempts))
     return count
 
 
@@ -63,6 +75,14 @@ def stamps(task: Any, earlier: list[str]) -> list[str]:
 @app.task(bind=True)
 def forward(task: Any) -> list[str]:
     return [task.request.headers["waypoint-message"], stamps.apply_async([["-"]], headers=task.request.headers).id]
+
+
+@app.task(bind=True)
+def forward_through_others(task: Any) -> list[str]:
+    headers = task.request.headers
+    callback = chord([read.si("k"), read.si("k")], stamps.si(["-"])).apply_async(headers=headers)
+    step = chain(read.si("k"), stamps.si(["-"]).set(headers=headers)).apply_async()
+    return [headers["waypoint-message"], callback.id, step.id]
 
 
 @app.task(bind=True, max_retries=None)
@@ -199,8 +219,18 @@ def test_subtask_with_its_parents_headers_has_a_stamp_of_its_own() -> None:
     assert outcome(app.AsyncResult(subtask))[1] != parents
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retry is a new message, with a new stamp")
 @pytest.mark.usefixtures("fake")
-def test_retry_makes_no_decision_twice() -> None:
+@pytest.mark.parametrize(
+    ("attempts", "count"),
+    [("lost answered", 1), ("lost skipped refused lost answered", 1), ("lost answered answered", 2)],
+)
+def test_retry_decides_anew_only_once_nothing_is_in_doubt(attempts: str, count: int) -> None:
     with Session():
-        assert outcome(count_and_retry.delay("counted")) == 1
+        assert outcome(count_and_retry.delay(attempts, attempts.split())) == count
+
+
+@pytest.mark.usefixtures("fake")
+def test_tasks_that_others_send_with_a_parents_headers_have_stamps_of_their_own() -> None:
+    with Session():
+        parents, *tasks = outcome(forward_through_others.delay())
+    assert len({parents, *(outcome(app.AsyncResult(task))[1] for task in tasks)}) == 3

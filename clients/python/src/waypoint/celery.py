@@ -3,6 +3,9 @@
 A task whose message has no token runs without a session, so its cache calls fail with NOSESSION rather than read
 stale data. Celery starts a chord's callback, and any error handler, from one task whose token may lack the writes of
 others. So those sync with every region before their first cache call.
+
+A retry is a new message, so it may try again for a hold that was taken. But while a decision with the task's
+`MessageId` is in doubt, it keeps the task's stamp, and so gets the first replies as a redelivery does.
 """
 
 import functools
@@ -13,13 +16,18 @@ from typing import Any
 from celery import current_task, signals
 from celery.backends.base import Backend
 
-from . import _homes, _scope
+from . import _homes, _scope, _undecided
 from ._io import finish
-from ._message import MESSAGE_HEADER
+from ._message import MESSAGE_HEADER, own_stamp
 from ._stamps import stamped
 from ._token import ALL
 from .errors import WaypointError
 from .session import HEADER, Session, copies_of, token_in
+
+_DOUBTS_HEADER = "waypoint-in-doubt"
+_OWNER_HEADER = (
+    "waypoint-stamped-task"  # a stamp and the ID of the task that took it, which shows a copy for what it is
+)
 
 
 def install() -> None:
@@ -49,12 +57,21 @@ def _after_every_write(handle: Callable[..., Any]) -> Callable[..., Any]:
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
     session = _scope.current()
-    # A retry or a subtask may have a copy of the running task's headers. A relayed message keeps its own stamp.
-    copied = _stamps_of(current_task.request) if current_task else []
-    if session and set(copies_of(MESSAGE_HEADER, headers.items())) <= set(copied):
+    # A retry or a subtask may have a copy of another task's headers. A relayed message keeps its own stamp.
+    running = _stamps_of(current_task.request) if current_task else []
+    owners = [owner.partition(" ") for owner in copies_of(_OWNER_HEADER, headers.items())]
+    copied = {*running, *(stamp for stamp, _, task_id in owners if task_id != headers.get("id"))}
+    _drop(_OWNER_HEADER, headers)
+    _drop(_DOUBTS_HEADER, headers)
+    if doubts := _doubts_for(headers):
+        _drop(MESSAGE_HEADER, headers)
+        headers |= {MESSAGE_HEADER: own_stamp(running), _DOUBTS_HEADER: ".".join(doubts)}
+    elif session and set(copies_of(MESSAGE_HEADER, headers.items())) <= copied:
         _drop(MESSAGE_HEADER, headers)
         with suppress(WaypointError):  # tasks are sent while the cache is down too; only a MessageId then fails
             headers[MESSAGE_HEADER] = finish(stamped(session, _homes.blocking, quick=True))[MESSAGE_HEADER]
+    if stamp := own_stamp(copies_of(MESSAGE_HEADER, headers.items())):
+        headers[_OWNER_HEADER] = f"{stamp} {headers.get('id')}"
     covered = _covered_by(session)
     # A token that the sender gives counts too, as when an outbox relays one that it has stored.
     given = token_in(headers)
@@ -80,6 +97,13 @@ def _stamps_of(request: Any) -> list[str]:
     return copies_of(MESSAGE_HEADER, _fields_of(request))
 
 
+def _doubts_for(headers: dict[str, Any]) -> list[str]:
+    """Those that a message takes over from the running task. A task that replaces that one has its ID too."""
+    if not _is_retry(headers.get("id")) or headers.get("retries", 0) <= current_task.request.retries:
+        return []
+    return sorted(getattr(current_task.request, "waypoint_doubts", ()))
+
+
 def _covered_by(session: Session | None) -> list[str]:
     """The running task's own session covers the tokens of its message, which a retry copies."""
     own = session and current_task and getattr(current_task.request, "waypoint_session", None) is session
@@ -102,6 +126,10 @@ def _enter(task: Any, **_: Any) -> None:
         senders.merge(session.export())
     task.request.waypoint_session = senders or session
     task.request.waypoint_began_with = session.export().split(".") if session else []
+    if stamp := own_stamp(_stamps_of(task.request)):
+        task.request.waypoint_doubts = doubts = _undecided.follow(stamp)
+        for names in copies_of(_DOUBTS_HEADER, _fields_of(task.request)):
+            doubts.update(names.split("."))
     _scope.enter(_scope.prepare(task.request.waypoint_session))
 
 
