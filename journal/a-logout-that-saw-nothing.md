@@ -12,6 +12,6 @@
 
 **Cost.** An Express save of an existing session makes one more read. A request that outlasts its session's `maxAge` loses its changes, where express-session's own store would bring the session back. A Django logout makes two deletes even for a session that is not there.
 
-**What is left.** An Express login ends 30 days after its first save, even if its `maxAge` is raised beyond that later, since to write its live key again could undo a logout. `regenerate` or `lifeMs` avoids that. In `logins.test.ts`, "a login whose maxAge is raised past 30 days lasts that long" shows it, and is expected to fail.
+That touch [undid saves](a-touch-that-undid-a-login.md), and was replaced.
 
 **Tests.** `logins.test.ts`, and `test_logout_ends_a_session_that_its_region_does_not_see`.

@@ -14,8 +14,14 @@ interface Store {
 
 interface Data {
   id?: unknown;
+  cookie?: { originalMaxAge?: unknown };
   save(done: (error?: Error) => void): void;
 }
+
+/** express-session works a cookie's age out anew each time, and may lose a few milliseconds. */
+export const SAME_AGE_MS = 1000;
+
+const ageOf = ({ cookie }: Data) => Number(cookie?.originalMaxAge) || 0;
 
 const isData = (value: unknown): value is Data => typeof (value as Partial<Data> | null)?.save === "function";
 
@@ -40,6 +46,8 @@ export class Login {
   /** The last that was assigned. `destroy` takes it from the request without an assignment. */
   #data: unknown;
   #saved: string | undefined;
+  /** Its cookie's age when this request last saved it. */
+  #savedAge: number | undefined;
   /** The changes of the store that are under way. */
   readonly #underWay = new Set<Promise<void>>();
   /** The application's calls, in order, while the response waits for those. */
@@ -59,10 +67,16 @@ export class Login {
     }
   }
 
+  /** Whether the cookie that the browser gets has another age than was saved. express-session would not save again for that. */
+  get #aged(): boolean {
+    const data = this.#data;
+    return data === this.request.session && isData(data) && Math.abs(ageOf(data) - (this.#savedAge ?? NaN)) >= SAME_AGE_MS;
+  }
+
   /** What makes now the change of the store that express-session would make at the response's end, if any. */
   #dueChange(): ((done: (error?: Error) => void) => void) | undefined {
     const [data, { session, sessionID, sessionStore }] = [this.#data, this.request];
-    if (data === session && isData(data)) return this.#changed ? (done) => data.save(done) : undefined;
+    if (data === session && isData(data)) return this.#changed || this.#aged ? (done) => data.save(done) : undefined;
     if (session != null || !sessionStore?.destroysUnset) return undefined;
     return (done) => {
       const args: [typeof done] = [done];
@@ -72,9 +86,9 @@ export class Login {
 
   #take(data: unknown): void {
     if (data === this.#data) return;
-    this.#data = data;
+    [this.#data, this.#savedAge] = [data, undefined];
     if (!("sessionStore" in this.request) || !isData(data)) return;
-    around(data, "save", (save) => ((this.#saved = textOf(data)), save()));
+    around(data, "save", (save) => ((this.#saved = textOf(data)), (this.#savedAge = ageOf(data)), save()));
     for (const method of ["save", "destroy", "regenerate"]) around(data, method, (call, args) => this.#follow(call, args));
     // A save that overtook one of these would undo it.
     for (const method of ["save", "destroy", "regenerate", "reload"]) around(data, method, (call) => this.#inTurn(call, data));
@@ -142,6 +156,7 @@ export class Login {
       wait();
     };
     const finish = (end: () => unknown) => {
+      if (this.#aged && !this.#waiting && !response.writableEnded) enter(this.scope, () => (this.#data as Data).save((error) => (failure = error)));
       if (this.#underWay.size > 0 && !this.#waiting && !response.writableEnded) {
         fixHeader();
         wait();

@@ -3,6 +3,7 @@
 import type { IncomingMessage } from "node:http";
 import type { Change } from "./client.js";
 import { WaypointError } from "./errors.js";
+import { SAME_AGE_MS } from "./login.js";
 import { checkedTtl, checkKey } from "./words.js";
 
 export interface StoreOptions {
@@ -23,14 +24,15 @@ type Done = (error: unknown, data?: unknown) => void;
 type Handler = (request: never, response: never, next: (error?: unknown) => void) => unknown;
 
 /**
- * A login creates a "live" key, which nothing writes again, and a logout deletes it. So no save from a request that
- * overlaps the logout, or from a region that is cut off, can undo it.
+ * A login creates a "live" key, whose value nothing writes again, and a logout deletes it. So no save from a request that
+ * overlaps the logout, or from a region that is cut off, can undo it. A delete also beats a change of that key's TTL.
  */
 function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, lifeMs: number, rolling: boolean): object {
   const { cache } = request;
   const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`] as const;
-  /** The logins that this request has found, begun or ended. */
-  const met = new Set<string>();
+  const ttlOf = ({ cookie }: Data) => (typeof cookie.originalMaxAge === "number" ? cookie.originalMaxAge : lifeMs);
+  /** The logins that this request has found, begun or ended, each with the TTL that its data had. */
+  const met = new Map<string, number>();
   /** The cookie's, if it was not found. express-session then forgets it, though another region may have it. */
   let unseen: string | undefined;
   let last: Promise<unknown> = Promise.resolve();
@@ -57,28 +59,34 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       const stored = met.has(id) ? await read(id) : null;
       if (met.has(id) && !stored) return;
       // express-session gives the cookie its whole age again as the response leaves, which may be after this save.
-      const [[liveKey, key], age] = [keysOf(id), given.cookie.originalMaxAge];
-      const ttlMs = typeof age === "number" ? age : lifeMs;
+      const [[liveKey, key], ttlMs] = [keysOf(id), ttlOf(given)];
       const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(merge(given, stored)), ttlMs } : { key, value: null }];
       if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: Math.max(ttlMs, lifeMs) });
+      // This comes first, so that the next save tries again if it fails.
+      else if (ttlMs > Math.max(lifeMs, ttlOf(stored)) && !(await cache.retime(liveKey, ttlMs))) await cache.expire(liveKey, ttlMs);
       await cache.atomic(changes);
-      met.add(id);
+      met.set(id, ttlMs);
     });
   };
 
   const get = (id: string, done: Done) =>
     answer(done, async () => {
       const data = await read(id);
-      if (data) met.add(id);
+      if (data) met.set(id, ttlOf(data));
       else if (id === request.sessionID) unseen ??= id;
       return data;
     });
   const set = (id: string, data: Data, done?: Done) => save(id, data, done, (given) => given);
-  const touch = (id: string, data: Data, done?: Done) => save(id, data, done, (given, stored) => ({ ...(stored ?? given), cookie: given.cookie }));
+  /** It writes no data unless the handler has changed the cookie's age, since that could undo an overlapping save. */
+  const touch = (id: string, data: Data, done?: Done) => {
+    const [ttlMs, before] = [ttlOf(data), met.get(id) ?? NaN];
+    if (ttlMs > 0 && Math.abs(ttlMs - before) < SAME_AGE_MS) answer(done, async () => void (await cache.retime(keysOf(id)[1], ttlMs)));
+    else save(id, data, done, (given, stored) => ({ ...(stored ?? given), cookie: given.cookie }));
+  };
   const destroy = (id: string, done?: Done) => {
     const ids = unseen !== undefined && id === request.sessionID ? [id, unseen] : [id];
     answer(done, async () => {
-      for (const each of ids) met.add(each);
+      for (const each of ids) met.set(each, 0);
       await cache.atomic(ids.flatMap(keysOf).map((key) => ({ key, value: null })));
     });
   };

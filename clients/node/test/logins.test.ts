@@ -62,7 +62,24 @@ test("a session that its handler saves lasts as long as the renewed cookie", asy
   assert.equal(await visit("/me"), "ada 12A");
 });
 
-test("a login whose maxAge is raised past 30 days lasts that long", { todo: "its live key is never written again" }, async (t) => {
+for (const [streams, regenerates] of [[false, false], [false, true], [true, false]]) {
+  test(`a ${regenerates ? "new" : "used"} login whose maxAge is raised after its save lasts that long${streams ? ", in a stream" : ""}`, async (t) => {
+    const remember: Page = async (request, response) => {
+      if (regenerates) await call(request.session, "regenerate");
+      Object.assign(request.session, { user: "ada", cart: "12A" });
+      await call(request.session, "save");
+      request.session.cookie.maxAge = 3 * HOUR;
+      if (streams) response.write("remembered");
+    };
+    const { client, visit } = await site(t, {}, { "/remember": remember });
+    await visit("/login");
+    await visit("/remember");
+    client.advance(2 * HOUR);
+    assert.equal(await visit("/me"), "ada 12A");
+  });
+}
+
+test("a login whose maxAge is raised past 30 days lasts that long", async (t) => {
   const DAY = 24 * HOUR;
   const { client, visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * DAY)) });
   await visit("/login");
@@ -98,6 +115,21 @@ test("a touch keeps what another request has saved meanwhile", async (t) => {
   over.resolve();
   await poll;
   assert.equal(await visit("/me"), "ada 12A");
+});
+
+test("a touch undoes no save that it cannot see, and keeps the session alive", async (t) => {
+  const { client, visit, jar } = await site(t, { rolling: true }, { "/add": ({ session }) => (session.cart = "12A") });
+  await visit("/login");
+  const overlapping = new Map(jar);
+  await visit("/add");
+  assert.equal(await visit("/me", overlapping), "ada");
+  client.settle();
+  for (let i = 0; i < 3; i++) {
+    assert.equal(await visit("/me"), "ada 12A");
+    client.advance(0.75 * HOUR);
+  }
+  client.advance(0.5 * HOUR);
+  assert.equal(await visit("/me"), "nobody");
 });
 
 test("a logout ends a session that its region does not see", async (t) => {
