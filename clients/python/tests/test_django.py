@@ -1,9 +1,13 @@
 import asyncio
+import os
 import pickle
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime
+from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import django
@@ -62,7 +66,7 @@ def test_constant_default_replaces_no_write(cache: Any) -> None:
         cache.set("seats", 5)
         return 0
 
-    assert (cache.get_or_set("seats", load), cache.get_or_set("seats", 0), cache.get("seats")) == (0, 5, 5)
+    assert (cache.get_or_set("seats", load), cache.get_or_set("seats", 0), cache.get("seats")) == (5, 5, 5)
 
 
 def test_what_cannot_be_right_raises_and_changes_nothing(cache: Any) -> None:
@@ -286,7 +290,7 @@ def test_callable_default_replaces_no_write(cache: Any) -> None:
         cache.set("cart", ["12A"])
         return []
 
-    assert (cache.get_or_set("cart", load), cache.get_or_set("cart", list)) == ([], ["12A"])
+    assert (cache.get_or_set("cart", load), cache.get_or_set("cart", list)) == (["12A"], ["12A"])
     Session.current().merge("db-" + "f" * 16)  # as after many fallbacks
     assert cache.get_or_set("cart", list) == cache.get("cart") == ["12A"]
 
@@ -345,6 +349,28 @@ def test_bare_pickles_and_signed_ones_can_share_a_cache_during_an_upgrade(cache:
     assert pickle.loads(cache.client.get(cache.make_key("new"))) == cache.get("new") == 2
 
 
+def test_bare_pickle_runs_no_code_during_an_upgrade(cache: Any, tmp_path: Path) -> None:
+    class Forged:
+        def __reduce__(self) -> tuple[Any, ...]:
+            return os.mkdir, (str(tmp_path / "made"),)
+
+    trusting = type(cache)([], {"OPTIONS": {"client": cache.client}, "TRUST_UNSIGNED": True})
+    plain = {"at": datetime.now(UTC), "fare": Decimal("3.99"), "seats": {"12A"}}
+    for key, value in {"forged": Forged(), "plain": plain}.items():
+        cache.client.set(trusting.make_key(key), pickle.dumps(value))
+    assert trusting.get_many(["forged", "plain"]) == {"plain": plain}
+    assert not (tmp_path / "made").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the cache could tell which value is the latest")
+def test_writer_cannot_put_back_an_old_signed_value(cache: Any) -> None:
+    cache.set("role", "admin")
+    old = cache.client.get(cache.make_key("role"))
+    cache.set("role", "guest")
+    cache.client.set(cache.make_key("role"), old)
+    assert cache.get("role") != "admin"
+
+
 def test_racing_constants_leave_the_first_in_both_regions(cluster: Cluster) -> None:
     regions = {"default": cluster.addrs, "west": [cluster.west]}
     with override_settings(CACHES={name: {"BACKEND": BACKEND, "LOCATION": addrs} for name, addrs in regions.items()}):
@@ -358,7 +384,6 @@ def test_racing_constants_leave_the_first_in_both_regions(cluster: Cluster) -> N
                 assert [*given, caches["default"].get(key)] == ["default"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="racing fills that differ cancel each other")
 def test_racing_callables_leave_one_of_their_results(cluster: Cluster) -> None:
     def overtaken() -> str:
         with Session():
@@ -370,10 +395,18 @@ def test_racing_callables_leave_one_of_their_results(cluster: Cluster) -> None:
     patient = {"BACKEND": BACKEND, "OPTIONS": {"timeout": 60, "fallback_after": 60}}
     with override_settings(CACHES={name: {**patient, "LOCATION": addrs} for name, addrs in regions.items()}):
         with Session():
-            caches["default"].get_or_set(key, overtaken, None)
+            assert caches["default"].get_or_set(key, overtaken, None) == "west"
         with Session():
             caches["default"].client.sync()
-            assert caches["default"].get(key) in ("east", "west")
+            assert caches["default"].get(key) == "west"
+
+
+def test_caller_that_cannot_see_an_earlier_result_is_given_it() -> None:
+    fake = Fake()
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}):
+        for made in ("first", "second"):
+            with Session():
+                assert caches["default"].get_or_set("k", made.upper) == caches["default"].get("k") == "FIRST"
 
 
 @pytest.mark.parametrize("loads", [False, True])

@@ -50,6 +50,10 @@ class Cache(Protocol):
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]: ...
 
 
+class Declined(Exception):
+    """Ends a load without saying, as any other error does, that there is no row."""
+
+
 class _WaitedOut(WaypointError):
     """The caller's own time has run out, so it does not fall back."""
 
@@ -219,7 +223,7 @@ class Filler:
         try:
             rows = await self._load(self._source, [slot.name for slot in self._missing])
         except Exception as error:
-            if len(self._missing) != 1:
+            if len(self._missing) != 1 or isinstance(error, Declined):
                 raise
             # An error is how the loader of one row says that there is none.
             if not (self._absent_millis and isinstance(error, WaypointError) and error.code == "NOROW"):

@@ -13,10 +13,13 @@ from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
 
 from .._io import finish
 from .._lease import in_thread
+from .._load import Declined
 from .._words import px_option, ttl_millis
 from ..client import Client
 from ..errors import WaypointError
-from . import _signed
+from ..session import Session
+from . import _signed, _unsigned
+from ._turn import Turn
 
 _KEYS_PER_READ = 4096
 
@@ -35,7 +38,7 @@ def _contended() -> WaypointError:
     return WaypointError("TRYAGAIN", "other callers kept changing the key first; this call has changed nothing")
 
 
-class _Answered(Exception):
+class _Answered(Declined):
     """Ends a `get_or_set` that must fill nothing."""
 
     def __init__(self, data: bytes) -> None:
@@ -46,7 +49,7 @@ class WaypointCache(BaseCache):
     """LOCATION lists servers, the nearest first. OPTIONS are those of Client, or {"client": a_client}.
 
     Values are signed with SECRET_KEY, and one that neither it nor SECRET_KEY_FALLBACKS has signed for its key is a
-    miss. TRUST_UNSIGNED also takes bare pickles, and so lets whoever may write the keys run code in this process.
+    miss. TRUST_UNSIGNED also takes bare pickles of plain data, which whoever may write the keys can then forge.
     """
 
     def __init__(self, location: str | Iterable[str], params: dict[str, Any]) -> None:
@@ -82,12 +85,13 @@ class WaypointCache(BaseCache):
     def get_or_set(self, key: str, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
         """As in Django, it gives any stored value and replaces none. A constant is stored by `add`.
 
-        A callable's result is stored by a safe fill, since it may be a row that is deleted meanwhile. Racing
-        fills that differ leave a miss. `client.get_or_load` promises more of a database's rows, by loading again over a
-        value that may be older than one which the session was given. Only that falls back when the cache is out of
-        reach. This fails as `get` does, since a default cannot stand in for a value.
+        A callable's result is stored by a safe fill, since it may be a row that is deleted meanwhile. Callers in
+        all regions take turns to fill, so the first result stays. `client.get_or_load` promises more of a database's
+        rows, by loading again over a value that may be older than one which the session was given. Only that falls
+        back when the cache is out of reach. This fails as `get` does, since a default cannot stand in for a value.
         """
         name, commands, prefix = self.make_key(key, version), self.client._commands, _signed.prefix()
+        turn = Turn(commands, name)
 
         def make() -> bytes:
             return pickle.dumps(default() if callable(default) else default)
@@ -98,7 +102,11 @@ class WaypointCache(BaseCache):
 
         async def load() -> bytes:
             check()  # the read-through's miss may have passed over a value that has come since
-            return _signed.sign(name, make()).removeprefix(prefix)
+            made = make()
+            if callable(default) and (earlier := turn.take()) and (pickled := self._pickle_in(name, earlier[0])):
+                Session.current().merge(earlier[1].export())
+                raise _Answered(pickled)
+            return _signed.sign(name, made).removeprefix(prefix)
 
         ttl = self._ttl(timeout)
         if ttl is not None and ttl <= 0:
@@ -112,6 +120,8 @@ class WaypointCache(BaseCache):
             pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
         except _Answered as answered:
             pickled = answered.data
+        finally:
+            turn.release()
         return pickle.loads(pickled)
 
     def delete(self, key: str, version: int | None = None) -> bool:
@@ -197,8 +207,10 @@ class WaypointCache(BaseCache):
         return self._pickle_in(name, self.client.get(name))
 
     def _pickle_in(self, name: str, stored: bytes | None) -> bytes | None:
-        if stored is None or (self._trust_unsigned and stored.startswith(pickle.PROTO)):
-            return stored
+        if stored is None:
+            return None
+        if self._trust_unsigned and stored.startswith(pickle.PROTO):
+            return _unsigned.if_plain(stored)
         return _signed.verified(name, stored)
 
     def _ttl(self, timeout: Any) -> float | None:
