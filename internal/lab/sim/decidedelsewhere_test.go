@@ -16,15 +16,41 @@ func plainDecision(words ...string) gateway.Op {
 
 func TestEveryNodeShowsAPlainDecisionThatItsRegionHasAnswered(t *testing.T) {
 	direct(t, Chaos, []int{3, 4}, asItIs, func(w *world) {
-		for count := 1; count <= 100; count++ {
+		for count := 1; count <= 200; count++ {
 			caller, reader := pick(w.dice, w.regions[1]...), pick(w.dice, w.regions[1]...)
-			w.expectReply(caller, plainDecision("INCR"), fmt.Sprint(count))
+			w.expectReply(caller, pick(w.dice, plainDecision("INCR"), w.seatDecision("INCR")), fmt.Sprint(count))
 			if got := w.insist(reader, gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Value; string(got) != fmt.Sprint(count) {
 				w.failf("stale: %v has %q, after %v was told of %d", reader, got, caller, count)
 			}
 			w.runFor(w.between(0, 8*ms))
 		}
 	})
+}
+
+func TestDecisionsFromAfarSeeAnAtomicWriteThatTheirHomeHasAcknowledged(t *testing.T) {
+	for name, op := range map[string]func(*world) gateway.Op{
+		"plain":      func(*world) gateway.Op { return plainDecision("DECR") },
+		"with an ID": func(w *world) gateway.Op { return w.seatDecision("DECR") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{4, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 110*ms, 110*ms }, func(w *world) {
+				writer, far := w.outsider(), w.regions[1][0]
+				w.runFor(second)
+				w.expectReply(far, w.seatDecision("GET"), "")
+				write := gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Value: []byte("100")}, {Key: []byte("other"), Delete: true}}}
+				acknowledged := false
+				write.Done = func(*gateway.Op) {
+					acknowledged = true
+					w.cutPipes(3*second, pipesBetween([]*machine{writer}, w.machines)...) // before it applies the values
+				}
+				writer.submit(&write)
+				w.stepUntil("the write", func() bool { return acknowledged })
+				if answer := w.attempt(far, op(w)); answer.Err != nil || keycmd.Reply(answer.Results[0].Value).Value().Int != 99 {
+					w.failf("wrong reply: %v, %v", answer.Results, answer.Err)
+				}
+			})
+		})
+	}
 }
 
 func (w *world) watchKey(m *machine, keys [][]byte) (read *gateway.Op) {

@@ -128,7 +128,9 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 		return false
 	}
 	if cell.marked && !c.MarksResolved {
-		d.refuse(c, wire.Raise)
+		again := d.newRefusal(c, wire.Raise)
+		again.Past[d.home] = b.Time
+		d.end(c, again)
 		return true
 	}
 	if c.undoesLaterWrite(cell) {

@@ -17,7 +17,8 @@ import (
 // A Plain one first reads its key, so that its token covers the writes which this region has acknowledged.
 // So does one that has waited, or that follows plain writes. Any other does so only if the home sends it
 // back, as it does if the key has marks. Should that read find a value which is only in a commit record,
-// the key is given it, since a decider looks at no other shard.
+// the key is given it, since a decider looks at no other shard. Another region's home names a time of its
+// own for that read, so that it finds the atomic writes which the home has acknowledged.
 type decide struct {
 	write
 	// command is nil in an Expire, until that finds a decided record.
@@ -25,6 +26,8 @@ type decide struct {
 	// looks says that it reads its key, and applied is the last atomic write that it has sent there.
 	looks   bool
 	applied mvcc.Mark
+	// named has such a time, which its token takes on once the floor has.
+	named stamp.Vector
 	// unsure says that a copy from an earlier round may yet be decided.
 	unsure bool
 }
@@ -52,6 +55,13 @@ func (c *decide) check(g *Gateway) error {
 func (c *decide) admit(g *Gateway) (final bool, err error) {
 	if g.precedesUnheardEra(&c.Token, 0) { // its result's version may be of any age
 		return false, errUncovered
+	}
+	if c.named != (stamp.Vector{}) {
+		if r, awaits := g.env.Awaits(&c.named, g.local.Horizon); awaits {
+			g.awaitFloor(r, c.named[r])
+			return false, g.notArrived(r)
+		}
+		c.Token.Saw(&c.named, 0)
 	}
 	return c.write.admit(g)
 }
@@ -122,6 +132,9 @@ func (c *decide) retake(g *Gateway) {
 		c.look.retake(g)
 		return
 	}
+	if c.past != (stamp.Vector{}) && c.named == (stamp.Vector{}) && g.isDecidedElsewhere(c.Op) {
+		c.named, c.deadline = c.past, max(c.deadline, g.env.Mono+2*g.writeWait(c.Op))
+	}
 	c.looks, c.unsure = true, c.unsure || c.parts[0].out > 1
 	c.beginAgain(errNotDecided)
 }
@@ -153,7 +166,8 @@ func (c *decide) send(g *Gateway) {
 	args.Step, args.Above, args.Homebound = wire.DecideStep, c.Token.Now, false
 	args.Record = mvcc.Record{Version: cmp.Or(c.ID, c.version), Value: c.command}
 	args.Decision = wire.Decision{
-		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks, Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
+		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks && (c.named != stamp.Vector{} || !g.isDecidedElsewhere(c.Op)),
+		Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
 		Unnamed: c.lacksID(),
 	}
 	if !c.lacksID() && !c.FixedVersion {

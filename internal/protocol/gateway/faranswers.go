@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -15,6 +16,7 @@ import (
 
 // A plain decision of another region is answered only once this one's plain reads are sure to show it. So
 // after the floor has come, its past is announced to the key's group; see replica/announce.go.
+// So is that of any other, but one with a token is still answered if the floor does not come.
 
 // farAnswer is an Op that has succeeded, and has given up its slot.
 type farAnswer struct {
@@ -36,7 +38,7 @@ func (g *Gateway) holdsAnswer(op *Op) bool {
 // A floor that is further behind than an answer may wait does not count.
 func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
 	past, floor, held := op.Token.Past(), g.env.Floor(), g.env.Hold.Regions
-	if g.announces(op) {
+	if g.mustAnnounce(op) {
 		return g.env.Awaits(&past, g.local.Horizon)
 	}
 	if op.decides() { // so that this region's reads show what it has been told of
@@ -57,7 +59,7 @@ func (g *Gateway) releaseAnswers() {
 			g.withdrawAnswer(a.op, r)
 		case awaits && g.env.Mono < a.due:
 			return false
-		case awaits && g.announces(a.op):
+		case awaits && g.mustAnnounce(a.op):
 			g.counts.Refusals++
 			a.op.Err = errUnshown
 		case g.announces(a.op):
@@ -71,13 +73,21 @@ func (g *Gateway) releaseAnswers() {
 
 var errUnshown = fmt.Errorf("%w the key's home has decided, but this region could not show that in time; the write may have taken effect", ErrTryAgain)
 
-// announces reports whether an Op is a plain decision, of another region than the one that its key's plain reads go to.
-func (g *Gateway) announces(op *Op) bool { return op.decides() && g.isDecidedElsewhere(op) }
+func (g *Gateway) mustAnnounce(op *Op) bool {
+	return op.Plain && op.decides() && g.isDecidedElsewhere(op)
+}
 
-func (g *Gateway) isDecidedElsewhere(op *Op) bool {
-	if !op.Plain {
-		return false
+// announces reports whether an Op must, or else may have written and is within the floor.
+func (g *Gateway) announces(op *Op) bool {
+	if op.Plain || !op.decides() || !g.isDecidedElsewhere(op) || !keycmd.Writes(op.request.Write.Record.Value) {
+		return g.mustAnnounce(op)
 	}
+	_, awaits := g.env.Awaits(new(op.Token.Past()), g.local.Horizon)
+	return !awaits
+}
+
+// isDecidedElsewhere reports whether a key's home is another region than the one that its plain reads go to.
+func (g *Gateway) isDecidedElsewhere(op *Op) bool {
 	if set := g.env.Scopes.Of(op.Keys[0]); !set.Has(g.home) {
 		return g.routeTo(set, op).regions[0] != op.decidedIn
 	}
@@ -87,7 +97,7 @@ func (g *Gateway) isDecidedElsewhere(op *Op) bool {
 // checkShowable refuses, while nothing has been done, a decision whose announcement would wait in vain for the floor.
 func (g *Gateway) checkShowable(op *Op) error {
 	r := op.decidedIn
-	if g.isDecidedElsewhere(op) && max(g.env.Floor()[r], g.local.Horizon(r)) < g.env.Now-nodeview.StaleAfter {
+	if op.Plain && g.isDecidedElsewhere(op) && max(g.env.Floor()[r], g.local.Horizon(r)) < g.env.Now-nodeview.StaleAfter {
 		return fmt.Errorf("%w the key is decided in region %s, whose writes this region cannot show yet; nothing was done", ErrTryAgain, g.regionName(r))
 	}
 	return nil

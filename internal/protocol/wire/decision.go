@@ -23,7 +23,8 @@ type Decision struct {
 	Reflects stamp.Time
 	// Until is when the gateway gives up. No later batch runs this copy of the call.
 	Until stamp.Time
-	// MarksResolved says that the key has been given the values of all atomic writes in the call's past.
+	// MarksResolved says that the key has been given the values of all atomic writes in the call's past,
+	// and of those that the home had acknowledged when it began.
 	MarksResolved bool
 	// Fresh says that its past covers the writes of its key which the home had acknowledged when it began.
 	Fresh bool
