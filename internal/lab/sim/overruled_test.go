@@ -70,6 +70,22 @@ func TestDecisionsShowToTheirHolderWhereAMessageHasCrossed(t *testing.T) {
 	})
 }
 
+func TestDecisionsShowToTheirHolderBesideAMessageThatIsNotYetApplied(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		home, far := w.regions[0][0], w.regions[1]
+		message := w.stampAt(home)
+		held := w.insist(home, sentAfter(w.seatDecision("SET", "held", "NX"), message))
+		write, acknowledged := asStep(blindWrites["an atomic write"], message, 0), false
+		write.Done = func(op *gateway.Op) {
+			acknowledged = op.Err == nil
+			w.cutPipes(300*ms, pipesBetween(far[:1], w.machines)...)
+		}
+		far[0].submit(&write)
+		w.stepUntil("the write", func() bool { return acknowledged })
+		w.expectHeldThroughout(held, far[1:])
+	})
+}
+
 func TestDecisionsThatFindWhatTheyAddOutlastAMessage(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]

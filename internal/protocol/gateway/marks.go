@@ -197,7 +197,7 @@ func (l *look) overlay(home stamp.Region) {
 			change = changes[i]
 		}
 		record := change.Record(m.Version)
-		if change.Retimes != nil && !result.yieldsTo(&record) {
+		if change.Retimes != nil && !result.yieldsTo(&record) || l.outlasts(result, &record) {
 			continue
 		}
 		l.show(result, l.Keys[m.Key], record)
