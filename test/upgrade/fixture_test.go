@@ -65,6 +65,8 @@ var fixtures = []fixture{
 	{release: thirdRelease, name: "killed", port: 28700, signal: syscall.SIGKILL, inPlace: true},
 	{release: fourthRelease, name: "stopped", port: 32200, signal: syscall.SIGTERM},
 	{release: fourthRelease, name: "killed", port: 28800, signal: syscall.SIGKILL, inPlace: true},
+	{release: fifthRelease, name: "stopped", port: 29700, signal: syscall.SIGTERM},
+	{release: fifthRelease, name: "killed", port: 29800, signal: syscall.SIGKILL, inPlace: true},
 	{release: secondRelease, name: kindsName, port: 29300, signal: syscall.SIGTERM},
 	{release: thirdRelease, name: kindsName, port: 29400, signal: syscall.SIGTERM},
 	{release: fourthRelease, name: kindsName, port: 29500, signal: syscall.SIGTERM},
@@ -83,6 +85,8 @@ type expectation struct {
 	Token string
 	// Row says what a read-through call gets. If it is empty, that is not checked.
 	Row rowState `json:",omitempty"`
+	// Read, unless empty, is the command that reads a decided value. Value is then the text of its reply.
+	Read string `json:",omitempty"`
 }
 
 func TestMakeFixtures(t *testing.T) {

@@ -133,9 +133,12 @@ func start(t *testing.T, binary, dir string, flags ...string) *dev.Cluster {
 // at once; a new session may have to wait for the other region.
 func (f fixture) checkAll(t *testing.T, cluster *dev.Cluster, expected []expectation) {
 	t.Helper()
-	for _, n := range cluster.File().Nodes {
+	for i, n := range cluster.File().Nodes {
 		c := dial(t, n)
 		for _, want := range expected {
+			if want.Read != "" && f.inPlace && i == 0 { // copied directories halt decisions
+				testutil.NoError(t, want.checkDecided(c, "WP.DO", want.Token))
+			}
 			session, err := client.Import(want.Token)
 			testutil.NoError(t, err)
 			err = want.check(c, session.Export())
@@ -155,6 +158,9 @@ func (f fixture) checkAll(t *testing.T, cluster *dev.Cluster, expected []expecta
 
 // check reads the key. Fixtures age, so cluster time says whether it has expired.
 func (want expectation) check(c conn, token string) error {
+	if want.Read != "" {
+		return want.checkDecided(c, "WP.READ", token)
+	}
 	const doubtMillis = 1000 // how far the nodes' times may differ
 	before := c.nowMillis()
 	reply := c.try("WP.GET", want.Key, token)

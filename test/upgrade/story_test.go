@@ -34,7 +34,7 @@ type story struct {
 }
 
 func (s *story) tell(release string) {
-	second, third := release == secondRelease, release == thirdRelease || release == fourthRelease
+	second, third := release == secondRelease, release != firstRelease && release != secondRelease
 	if s.connect(); second {
 		s.retireThirdRegion()
 		s.loseWest()
@@ -51,7 +51,11 @@ func (s *story) tell(release string) {
 		s.command("scope", "add", scopePrefix, "us-east")
 		s.trainDictionaries()
 		s.writeNewerKinds("checkpoint")
-		s.writeNewestKinds("checkpoint")
+		s.writeNewestKinds("checkpoint", release)
+	}
+	if release == fifthRelease {
+		s.command("home", "set", westPrefix, "us-west")
+		s.writeDecided("checkpoint")
 	}
 	s.forceCheckpoint()
 	if second {
@@ -61,7 +65,10 @@ func (s *story) tell(release string) {
 	}
 	if third {
 		s.writeNewerKinds("tail")
-		s.writeNewestKinds("tail")
+		s.writeNewestKinds("tail", release)
+	}
+	if release == fifthRelease {
+		s.writeDecided("tail")
 	}
 	s.writeEveryKind("tail")
 

@@ -62,7 +62,7 @@ func (s *story) writeDocuments(prefix string) {
 	s.eachKey(prefix+":document", func(key string) { s.expectRow(key, document(key), served, set(s.east, key, document(key), "new")) })
 }
 
-func (s *story) writeNewestKinds(phase string) {
+func (s *story) writeNewestKinds(phase, release string) {
 	e, w := s.east, s.west
 	for _, prefix := range []string{phase, scopePrefix + phase} {
 		s.writeDocuments(prefix)
@@ -81,6 +81,9 @@ func (s *story) writeNewestKinds(phase string) {
 		})
 	}
 
+	if release == fifthRelease { // it lets no fill dispute a Set
+		return
+	}
 	// Only the digest of the fill that lost keeps such a write from read-through calls.
 	s.fault("cut", "us-east", "us-west")
 	s.eachKey(phase+":disputed", func(key string) {
