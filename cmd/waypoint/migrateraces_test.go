@@ -146,3 +146,37 @@ func TestAMigrationSucceedsBesideAFlagThatComesAndGoes(t *testing.T) {
 		t.Errorf("after %d looks, the import gave %v:\n%s", looks, err, out)
 	}
 }
+
+func TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 1)
+	b.changeOld("SADD admins zed ada mallory", "HSET login user ada code 4711")
+	// Each of these reaches both caches between the read of its key and the copy.
+	read := map[string]string{"SMEMBERS": "SREM admins mallory", "HGETALL": "HDEL login code"}
+	out, err := b.migrate(func(asked string) {
+		for verb, command := range read {
+			if strings.Contains(asked, verb) {
+				delete(read, verb)
+				b.change(0, command)
+			}
+		}
+	})
+	for _, key := range []string{"admins", "login"} {
+		if difference := b.difference(key); err != nil || len(read) > 0 || difference != "" {
+			t.Errorf("the import gave %v, and %s:\n%s", err, difference, out)
+		}
+	}
+}
+
+// This is expected to fail, for a known issue.
+func TestAMigrationOverwritesADecidedKeyWithALargeString(t *testing.T) {
+	t.Parallel()
+	b := startBothCaches(t, 1)
+	b.old.Do("SET", "page", strings.Repeat("x", 2<<20))
+	b.change(0, "SET page new NX")
+	if out, err := b.migrate(func(string) {}, "--overwrite"); err != nil && strings.Contains(out+err.Error(), `PUT "page"`) {
+		t.Log("expected to fail:", err)
+	} else {
+		t.Errorf("this passes now, so make it an ordinary test; the import gave %v:\n%s", err, out)
+	}
+}
