@@ -22,6 +22,8 @@ A callable's result must stay a fill, since it may be a row that is deleted whil
 
 A call that found a value just before it filled had also told the cache that there was no row, which cancelled that value if it was a fill. It no longer does.
 
-**Cost.** A miss takes two trips to the home, and one more read. While the home is out of reach, each of those is given up after `fallback_after`, and the call fills as before. Then racing results still leave a miss, as do constants: the two sides of a cut cannot agree, and not to cache would be a miss too.
+**Cost.** A miss takes two trips to the home, and one more read. A constant's `add` had first been given the whole timeout, so each miss in a cut took 5 s, as an independent model found. Now any of these decisions is given up after `fallback_after`, and the process's misses then leave the home alone for 5 s, and fill as before. Then racing results still leave a miss, as do constants: the two sides of a cut cannot agree, and not to cache would be a miss too.
 
-**Tests.** `test_racing_constants_leave_the_first_in_both_regions`, `test_racing_callables_leave_one_of_their_results` and `test_caller_that_cannot_see_an_earlier_result_is_given_it`.
+**What is left.** A callable's result is not stored for a minute after a decided value of its key has ended, since [such a key takes no fill](a-row-that-a-decision-touched.md). An `incr` that follows then raises `ValueError`. The client cannot tell that from a fill that lost to a delete, so it would have to run the callable again behind a placeholder. The value would then be a decided one, whose end would bar the next fill too. That was not built. `test_callables_result_is_stored_after_a_counter_has_ended` is expected to fail.
+
+**Tests.** `test_misses_ask_a_home_that_is_out_of_reach_once_and_quickly`, `test_racing_constants_leave_the_first_in_both_regions`, `test_racing_callables_leave_one_of_their_results` and `test_caller_that_cannot_see_an_earlier_result_is_given_it`.

@@ -12,6 +12,8 @@
 
 **Cost.** An Express save of an existing session makes one more read. A request that outlasts its session's `maxAge` loses its changes, where express-session's own store would bring the session back. A Django logout makes two deletes even for a session that is not there.
 
+An independent model later found that such a Django logout lost to the login if the other side's clocks were ahead by more than the time between them. With no token, only clocks order the two. So a logout that sees no session also writes a mark of its end, which lasts twice `SESSION_COOKIE_AGE`. That costs each logout one more read. A session with a longer age of its own could still outlast the mark. `test_logout_ends_a_session_that_it_does_not_see_whatever_the_clocks_say` shows it.
+
 That touch [undid saves](a-touch-that-undid-a-login.md), and was replaced.
 
 **Tests.** `logins.test.ts`, and `test_logout_ends_a_session_that_its_region_does_not_see`.

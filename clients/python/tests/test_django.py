@@ -34,7 +34,8 @@ BACKEND = "waypoint.django.cache.WaypointCache"
 
 @pytest.fixture(params=["cluster", "fake"])
 def cache(request: pytest.FixtureRequest, cluster: Cluster, session: Session) -> Iterator[Any]:
-    where = {"LOCATION": cluster.addrs} if request.param == "cluster" else {"OPTIONS": {"client": Fake().client}}
+    patient = {"LOCATION": cluster.addrs, "OPTIONS": {"fallback_after": 60}}  # a stall must not pass for a cut
+    where = patient if request.param == "cluster" else {"OPTIONS": {"client": Fake().client}}
     with override_settings(CACHES={"default": {"BACKEND": BACKEND, "KEY_PREFIX": request.node.name, **where}}):
         yield caches["default"]
 
@@ -373,7 +374,8 @@ def test_writer_cannot_put_back_an_old_signed_value(cache: Any) -> None:
 
 def test_racing_constants_leave_the_first_in_both_regions(cluster: Cluster) -> None:
     regions = {"default": cluster.addrs, "west": [cluster.west]}
-    with override_settings(CACHES={name: {"BACKEND": BACKEND, "LOCATION": addrs} for name, addrs in regions.items()}):
+    patient = {"BACKEND": BACKEND, "OPTIONS": {"timeout": 60, "fallback_after": 60}}
+    with override_settings(CACHES={name: {**patient, "LOCATION": addrs} for name, addrs in regions.items()}):
         for key in (f"racing constant {i}" for i in range(3)):
             given = []
             for name in regions:
@@ -420,3 +422,36 @@ def test_logout_ends_a_session_that_its_region_does_not_see(
         assert behind_the_cut.get("user") is None
     behind_the_cut.flush()
     assert SessionStore(key).load() == {}
+
+
+def test_logout_ends_a_session_that_it_does_not_see_whatever_the_clocks_say(
+    cache: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key = logged_in().session_key
+    behind_the_cut = SessionStore(key)
+    monkeypatch.setattr(behind_the_cut, "_latest", lambda *keys: [None] * len(keys))
+    monkeypatch.setattr(behind_the_cut, "_remove", lambda _: None)  # as if it lost to a login on a fast clock
+    behind_the_cut.flush()
+    assert SessionStore(key).load() == {}
+
+
+def test_misses_ask_a_home_that_is_out_of_reach_once_and_quickly(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def refuse(*_: object, quick: bool = False, **__: object) -> None:
+        asked.append(quick)
+        raise WaypointError("TRYAGAIN", "the home is cut off")
+
+    asked: list[bool] = []
+    monkeypatch.setattr("waypoint.django._home._REST", 3600)
+    monkeypatch.setattr(fake.client._commands, "do", refuse)
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}), Session():
+        for key, default in {"a": "light", "b": "light", "c": lambda: "light"}.items():
+            assert caches["default"].get_or_set(key, default) == caches["default"].get(key) == "light"
+    assert asked == [True]
+
+
+@pytest.mark.xfail(raises=ValueError, reason="a key takes no fill for a minute after a decided value has ended")
+def test_callables_result_is_stored_after_a_counter_has_ended(cluster: Cluster) -> None:
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "LOCATION": cluster.addrs}}), Session():
+        cache = caches["default"]
+        assert cache.add("views again", 1) and cache.touch("views again", 0)
+        assert (cache.get_or_set("views again", lambda: 5), cache.incr("views again")) == (5, 6)

@@ -14,6 +14,7 @@ from .._io import finish
 from .._words import key_word
 from ..errors import WaypointError
 from ..session import Session
+from ._home import decide_soon
 
 _TERM_MS = 2000  # for a read and a fill; the callable has run by then
 _FIRST_PAUSE = 0.002
@@ -32,7 +33,9 @@ class Turn:
         fork, began, tries = Session.current().fork(), time.monotonic(), 0
         with suppress(WaypointError):
             while True:
-                held_by = self._decide(fork, "SET", holder, "NX", "GET", "PX", _TERM_MS)
+                held_by = decide_soon(
+                    self._commands, self._key, "SET", holder, "NX", "GET", "PX", _TERM_MS, session=fork
+                )
                 if stored := finish(self._commands.call_quickly(["WP.GET", key_word(self._name)], session=fork))[0]:
                     return stored, fork
                 if held_by in (None, holder.encode()) or time.monotonic() - began > 2 * _TERM_MS / 1000:
@@ -43,7 +46,4 @@ class Turn:
     def release(self) -> None:
         if self._holder:
             with suppress(WaypointError):  # it then soon lapses
-                self._decide(Session.current().fork(), "DELIFEQ", self._holder)
-
-    def _decide(self, session: Session, *command: str | int) -> object:
-        return finish(self._commands.do(self._key, command, None, quick=True, session=session))
+                decide_soon(self._commands, self._key, "DELIFEQ", self._holder, session=Session.current().fork())

@@ -2,9 +2,9 @@
 
 import pickle
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from itertools import islice
 from typing import Any, NoReturn
 
@@ -19,6 +19,7 @@ from ..client import Client
 from ..errors import WaypointError
 from ..session import Session
 from . import _signed, _unsigned
+from ._home import decide_soon
 from ._turn import Turn
 
 _KEYS_PER_READ = 4096
@@ -115,7 +116,9 @@ class WaypointCache(BaseCache):
             check()
             if not callable(default):
                 with suppress(WaypointError):  # the key's home is out of reach or full, and a fill may still be taken
-                    return pickle.loads(self._add(name, pickled := make(), ttl) or pickled)
+                    return pickle.loads(
+                        self._add(name, pickled := make(), ttl, partial(decide_soon, commands)) or pickled
+                    )
             row = finish(commands.get_or_load(name, load, ttl, in_thread, prefix))
             pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
         except _Answered as answered:
@@ -139,13 +142,13 @@ class WaypointCache(BaseCache):
         name, ttl = self.make_key(key, version), self._ttl(timeout)
         if ttl is not None and ttl <= 0:
             return self._pickle_in(name, self.client.do(name, "GET")) is None
-        return self._add(name, pickle.dumps(value), ttl) is None
+        return self._add(name, pickle.dumps(value), ttl, self.client.do) is None
 
-    def _add(self, name: str, pickled: bytes, ttl: float | None) -> bytes | None:
+    def _add(self, name: str, pickled: bytes, ttl: float | None, decide: Callable[..., Any]) -> bytes | None:
         """Returns the pickle that was there instead, if any."""
         signed, condition = _signed.sign(name, pickled), [b"NX"]
         for _ in self._attempts():
-            old = self.client.do(name, "SET", signed, *condition, "GET", *px_option(ttl_millis(ttl)))
+            old = decide(name, "SET", signed, *condition, "GET", *px_option(ttl_millis(ttl)))
             needed = [b"NX"] if old is None else [b"IFEQ", old]
             if needed == condition:
                 return None

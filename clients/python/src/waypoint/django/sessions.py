@@ -8,6 +8,7 @@ reports an outage instead of logging the user out.
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
 from itertools import count
@@ -87,8 +88,19 @@ class SessionStore(SessionBase):
     def delete(self, session_key: str | None = None) -> None:
         """It writes whether or not it sees the session, which may live on behind a cut."""
         for each in {session_key} if session_key else {self.session_key, self._given_key}:
-            for key in self._keys(each)[:2] if each else ():
-                self._remove(key)
+            if each:
+                self._end(*self._keys(each))
+
+    def _end(self, live_key: str, data_key: str, ended_key: str) -> None:
+        """Only clocks order a delete against a login that it does not see, so it then leaves a mark too."""
+        unseen = True
+        with suppress(WaypointError):  # the deletes may still reach another region
+            unseen = self._latest(live_key) == [None]
+        self._remove(live_key)
+        self._remove(data_key)
+        if unseen:
+            with suppress(WaypointError):  # a full cache takes only deletes
+                self._write(partial(self._cache.client.set, ended_key, b"", 2 * self.get_session_cookie_age()))
 
     @classmethod
     def clear_expired(cls) -> None:
