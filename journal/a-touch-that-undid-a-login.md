@@ -7,6 +7,7 @@
 | With `rolling`, a request that only read undid an overlapping login, 100 times of 100. | A touch read the data and wrote all of it again. | It changes only the TTL. |
 | A login ended at 30 days, though its `maxAge` had been raised past that. | Nothing changed the live key after the login. | A save that raises the age extends that key's TTL, which loses to a logout. |
 | A login ended at its old age if `maxAge` was raised after `save`. | express-session does not save again for a change of the cookie. | The middleware does, before the response ends. |
+| A login outlived a `lifeMs` that the site had set. | The cookie's age counted if it was more. | That holds only for the default. |
 
 | a touch as | verdict |
 | --- | --- |

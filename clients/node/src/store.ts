@@ -27,8 +27,9 @@ type Handler = (request: never, response: never, next: (error?: unknown) => void
  * A login creates a "live" key, whose value nothing writes again, and a logout deletes it. So no save from a request that
  * overlaps the logout, or from a region that is cut off, can undo it. A delete also beats a change of that key's TTL.
  */
-function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, lifeMs: number, rolling: boolean): object {
+function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, limitMs: number | undefined, rolling: boolean): object {
   const { cache } = request;
+  const lifeMs = limitMs ?? DEFAULT_LIFE_MS;
   const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`] as const;
   const ttlOf = ({ cookie }: Data) => (typeof cookie.originalMaxAge === "number" ? cookie.originalMaxAge : lifeMs);
   /** The logins that this request has found, begun or ended, each with the TTL that its data had. */
@@ -61,9 +62,9 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       // express-session gives the cookie its whole age again as the response leaves, which may be after this save.
       const [[liveKey, key], ttlMs] = [keysOf(id), ttlOf(given)];
       const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(merge(given, stored)), ttlMs } : { key, value: null }];
-      if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: Math.max(ttlMs, lifeMs) });
+      if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: limitMs ?? Math.max(ttlMs, lifeMs) });
       // This comes first, so that the next save tries again if it fails.
-      else if (ttlMs > Math.max(lifeMs, ttlOf(stored)) && !(await cache.retime(liveKey, ttlMs))) await cache.expire(liveKey, ttlMs);
+      else if (!limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored)) && !(await cache.retime(liveKey, ttlMs))) await cache.expire(liveKey, ttlMs);
       await cache.atomic(changes);
       met.set(id, ttlMs);
     });
@@ -102,11 +103,11 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
 export function expressSessions<Options extends { store?: unknown; rolling?: boolean; unset?: string }, Made extends Handler>(
   session: ((options: Options) => Made) & { Store: abstract new () => object },
   options: NoInfer<Options>,
-  { prefix = "sess:", lifeMs = DEFAULT_LIFE_MS }: StoreOptions = {},
+  { prefix = "sess:", lifeMs }: StoreOptions = {},
 ): Made {
   if (options.store) throw new WaypointError("INVALID", "expressSessions makes the store, so leave that option out");
   checkKey(`${prefix}{}`);
-  const life = checkedTtl(lifeMs);
+  const life = lifeMs === undefined ? undefined : checkedTtl(lifeMs);
   class Store extends session.Store {
     /** For login.ts. */
     readonly destroysUnset = options.unset === "destroy";

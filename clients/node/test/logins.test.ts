@@ -28,11 +28,11 @@ const common: Record<string, Page> = {
   "/me": ({ session }, response) => response.end([session.user ?? "nobody", session.cart].join(" ").trim()),
 };
 
-async function site(t: TestContext, options: object, pages: Record<string, Page> = {}) {
+async function site(t: TestContext, options: object, pages: Record<string, Page> = {}, lifeMs?: number) {
   const client = new FakeClient();
   t.after(() => client.close());
   const carry = middleware({ cache: client, isEntryPoint: () => true });
-  const logins = expressSessions<object, typeof session>(session, { secret: "s", resave: false, saveUninitialized: false, cookie: { maxAge: HOUR }, ...options });
+  const logins = expressSessions<object, typeof session>(session, { secret: "s", resave: false, saveUninitialized: false, cookie: { maxAge: HOUR }, ...options }, { lifeMs });
   const url = await serve(t, (request, response) =>
     carry(request, response, () => logins(request, response, async () => (await { ...common, ...pages }[request.url!]!(request as never, response), response.end()))),
   );
@@ -78,6 +78,15 @@ for (const [streams, regenerates] of [[false, false], [false, true], [true, fals
     assert.equal(await visit("/me"), "ada 12A");
   });
 }
+
+test("a login ends with the life that it was given, whatever its cookie's age", async (t) => {
+  const { client, visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 3 * HOUR)) }, HOUR / 2);
+  await visit("/login");
+  await visit("/remember");
+  assert.equal(await visit("/me"), "ada 12A");
+  client.advance(0.75 * HOUR);
+  assert.equal(await visit("/me"), "nobody");
+});
 
 test("a login whose maxAge is raised past 30 days lasts that long", async (t) => {
   const DAY = 24 * HOUR;
