@@ -3,6 +3,7 @@ package wphttp_test
 // These tests show bugs that are still open. Each is expected to fail, and is then skipped.
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func expectFailure(t *testing.T, failed bool, bug string) {
@@ -41,4 +43,14 @@ func TestLargeResponseLeavesABrowserNoMark(t *testing.T) {
 	large := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 300<<10)) })
 	wphttp.Handler(large, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	expectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
+}
+
+// Echo's error handler runs once the middleware has returned, and behind its Gzip has the original writer.
+func TestTokenCoversAnErrorHandlerThatHasTheOriginalWriter(t *testing.T) {
+	var ctx context.Context
+	w, failing := httptest.NewRecorder(), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { ctx = r.Context() })
+	wphttp.Handler(failing, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
+	sessiontest.Write(ctx, t, 1)
+	w.WriteHeader(http.StatusForbidden)
+	expectFailure(t, w.Header().Get(client.Header) == token.New, "none of the middleware's code runs after that write")
 }
