@@ -36,7 +36,7 @@ func (m *model) decide(key, tokens, id string, words []string) ([]byte, error) {
 		m.addPastOf(seen, first.at)
 		if first.reply = reply; changed {
 			first.at = len(m.writes)
-			m.writes = append(m.writes, m.decided(key, next, seen.SetBit(seen, first.at, 1)))
+			m.writes = append(m.writes, m.decision(key, from, next, seen.SetBit(seen, first.at, 1)))
 		}
 		m.receipts[[2]string{key, id}] = first
 	}
@@ -101,9 +101,10 @@ func (m *model) run(key string, at int, command []byte) (_ keycmd.Reply, next ke
 	return runner.Run(nil, keycmd.Call{Key: []byte(key), Command: command, Now: m.began + stamp.Span(m.now)}, state)
 }
 
-func (m *model) decided(key string, state keycmd.State, seen past) write {
+func (m *model) decision(key string, from origin, state keycmd.State, seen past) write {
 	w := m.newWrite(key, nil, nil)
-	w.at, w.date, w.past = m.now, dates.Add(1), seen
+	w.at, w.origin, w.past = m.now, from, seen
+	w.date, w.decided = dates.Add(1), true
 	if state.Found {
 		w.value, w.kind = append([]byte{}, state.Value...), state.Type
 	}

@@ -3,6 +3,7 @@ package wptest
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,7 @@ var dates atomic.Int64
 type origin struct {
 	date    int64 // zero for a fill
 	step    int64
+	decided bool
 	message string        // the stamp; empty unless the ID is a message's
 	sentAt  time.Duration // by the time that Advance moves
 }
@@ -39,7 +41,7 @@ func originOf(id string) (o origin, _ error) {
 }
 
 // date gives writes their origin, and a message's the places of the writes that they lose to.
-// It fails if the session knows of one that is not the same message's.
+// It fails if the session knows of one that is not the same message's, or if one is a settled decision.
 func (m *model) date(writes []write, id, tokens string) error {
 	from, err := originOf(id)
 	if err != nil {
@@ -49,6 +51,8 @@ func (m *model) date(writes []write, id, tokens string) error {
 	if err != nil {
 		return err
 	}
+	settled := new(big.Int)
+	m.addSettled(settled)
 	for i := range writes {
 		w := &writes[i]
 		w.origin = from
@@ -60,7 +64,10 @@ func (m *model) date(writes []write, id, tokens string) error {
 		w.losesTo = slices.DeleteFunc(m.placesAfter(w.key, -1), func(place int) bool {
 			return from.message == "" || !m.writes[place].follows(from)
 		})
-		if slices.ContainsFunc(w.losesTo, func(place int) bool { return known.Bit(place) == 1 && m.writes[place].message != from.message }) {
+		if slices.ContainsFunc(w.losesTo, func(place int) bool {
+			other := &m.writes[place]
+			return other.message != from.message && (known.Bit(place) == 1 || other.decided && settled.Bit(place) == 1)
+		}) {
 			return errors.New("STALE a key has a write from after the message was sent")
 		}
 	}
@@ -68,5 +75,8 @@ func (m *model) date(writes []write, id, tokens string) error {
 }
 
 func (o origin) follows(other origin) bool {
-	return o.date > other.date || o.message == other.message && o.step > other.step
+	if o.message == other.message {
+		return o.step > other.step
+	}
+	return o.date > other.date
 }

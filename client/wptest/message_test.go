@@ -57,3 +57,19 @@ func TestTTLCountsFromTheSending(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestMessageBeatsItsOwnEarlierDecisionAndIsStaleAfterAnothers(t *testing.T) {
+	cache, sender, worker, message := wptest.New(t), begin(t), begin(t), client.MapCarrier{}
+	testutil.NoError(t, client.Inject(sender, message))
+	step := func(n int) context.Context {
+		return testutil.Must(client.WithMessageID(worker, message, time.Time{}, n))
+	}
+	testutil.Must(cache.Do(sender, "later", "INCR"))
+	cache.Settle()
+	if err := cache.Del(step(0), "later"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("got %v", err)
+	}
+	testutil.Must(cache.Do(step(0), "hold", "SET", "ada", "NX"))
+	set(step(1), t, cache, "hold", "released")
+	want(worker, t, cache, "hold", "released")
+}

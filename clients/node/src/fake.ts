@@ -82,6 +82,7 @@ interface Write {
   step?: number;
   /** The places of writes that came before a message's, and were made after it. */
   losesTo?: number[];
+  decided?: boolean;
   /** Its session's, just after it. */
   past?: bigint;
   /** Is set for a cached absence, to its generation. */
@@ -145,7 +146,9 @@ class Model implements Backend {
     const keys = name === "WP.ATOMIC" ? [...changes(words.slice(1))].map(([, key]) => String(key)) : [String(words[0])];
     const [step, known] = [Number(stepText), this.#pastOf(args[tokenAt])];
     const later = (key: string) => this.#laterThan(message, step, key);
-    if (keys.flatMap(later).some((place) => has(known, place) && this.writes[place]!.message !== message)) {
+    // A node minds the decisions that it has.
+    const isTold = (place: number) => has(known, place) || (this.writes[place]!.decided && place < this.settled);
+    if (keys.flatMap(later).some((place) => isTold(place) && this.writes[place]!.message !== message)) {
       throw new WaypointError("STALE", "a key has a write from after the message was sent");
     }
     if (!this.#delivered.has(write)) {
@@ -171,11 +174,13 @@ class Model implements Backend {
 
   /** The fake is the key's home, so a decision sees every write of the key. */
   #decideOnce(key: string, token: Argument | undefined, words: Argument[]): unknown {
-    const id = words[0] === "ID" ? JSON.stringify([key, this.#messageOf(words.splice(0, 2)[1])]) : "";
+    const from = words[0] === "ID" ? this.#messageOf(words.splice(0, 2)[1]) : undefined;
+    const [id, first] = [from ? JSON.stringify([key, from]) : "", this.writes.length];
     const [past, read] = [this.#withSettled(this.#pastOf(token)), this.writes[this.#newest(key, EVERY_WRITE)]];
     const [reply, place] = this.#receipts.get(id) ?? this.#decide(key, words);
     if (id) this.#receipts.set(id, [reply, place]);
     const last = this.writes[place];
+    if (place >= first) Object.assign(last!, { decided: true, message: from?.[0], step: Number(from?.[1]) });
     if (last) last.past ??= past | (read?.past ?? 0n) | (1n << BigInt(place));
     return [this.#tokenOf(past | (last?.past ?? 0n)), reply];
   }
@@ -234,7 +239,7 @@ class Model implements Backend {
 
   /** The places of the writes of a key that a message's loses to. */
   #laterThan(message: string, step: number, key: string): number[] {
-    const isLater = (w: Write) => (w.madeAt > 0 && w.dated > this.#stamps.get(message)!.dated) || (w.message === message && w.step! > step);
+    const isLater = (w: Write) => (w.message === message ? w.step! > step : w.madeAt > 0 && w.dated > this.#stamps.get(message)!.dated);
     return this.writes.flatMap((w, place) => (w.key === key && isLater(w) ? [place] : []));
   }
 

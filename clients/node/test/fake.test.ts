@@ -192,3 +192,16 @@ inSession("a script's earlier writes stand after its error", async () => {
   await assert.rejects(cache.eval("k", "fails"), { code: "ERR" });
   assert.equal(String(await cache.get("k")), "held");
 });
+
+inSession("a message beats its own earlier decision, and is stale after another's", async () => {
+  const fake = new FakeClient();
+  const sender = fake.using(new Session());
+  const headers = await sender.messageHeaders();
+  await sender.incr("later");
+  fake.settle();
+  const [worker, step] = [fake.using(Session.fromHeaders(headers)), (n: number) => ({ id: new MessageId(headers, n) })];
+  await assert.rejects(worker.del("later", step(0)), { code: "STALE" });
+  await worker.setIfAbsent("hold", "ada", step(0));
+  await worker.del("hold", step(1));
+  assert.equal(await worker.get("hold"), null);
+});

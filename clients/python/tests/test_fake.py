@@ -52,3 +52,16 @@ def test_scripts_earlier_writes_stand_after_its_error(fake: Fake) -> None:
         with fails("ERR"):
             fake.client.eval("k", "fails")
         assert fake.client.get("k") == b"held"
+
+
+def test_message_beats_its_own_earlier_decision_and_is_stale_after_anothers(fake: Fake) -> None:
+    with Session():
+        headers = message_headers()
+        fake.client.incr("later")
+    fake.settle()
+    with Session.from_headers(headers), fails("STALE"):
+        fake.client.delete("later", write_id=MessageId(headers, step=0))
+    with Session.from_headers(headers):
+        fake.client.set_if_absent("hold", "ada", write_id=MessageId(headers, step=0))
+        fake.client.delete("hold", write_id=MessageId(headers, step=1))
+        assert fake.client.get("hold") is None

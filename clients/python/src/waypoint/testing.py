@@ -74,6 +74,7 @@ class _Write(NamedTuple):
     no_row: Word | None = None  # the generation of a cached absence
     collection: Collection | None = None  # stands in place of the value of a hash or a set
     past: int = 0  # its session's, just after it
+    decided: bool = False
 
 
 _EVERY_WRITE = -1
@@ -185,7 +186,8 @@ class _Model:
         message, step, known = *self._message(write_id), self._past(words[token_at])
         later = {key: self._later_than(message, step, key) for key in _written_keys(words)}
         for place, other in enumerate(self.writes):
-            if (later.get(other.key, 0) & known) >> place & 1 and other.message != message:
+            told = known | self.settled if other.decided else known  # a node minds the decisions that it has
+            if (later.get(other.key, 0) & told) >> place & 1 and other.message != message:
                 raise WaypointError("STALE", "a key has a write from after the message was sent")
         if write not in self._delivered:
             first, age = len(self.writes), self.elapsed - message.at
@@ -205,6 +207,8 @@ class _Model:
         if command[0] == "ID":
             write_id = (key, *self._message(str(command[1])))
             reply, place = self._receipts[write_id] = self._receipts.get(write_id) or self._decide(key, command[2:])
+            if place >= first:
+                self.writes[place] = self.writes[place]._replace(message=write_id[1], step=write_id[2])
         else:
             reply, place = self._decide(key, command)
         if place >= first:
@@ -227,7 +231,9 @@ class _Model:
             return reply, place
         self._store(key, state.value if isinstance(state.value, bytes) else None, [])
         collection = None if isinstance(state.value, bytes) else state.value
-        self.writes[-1] = self.writes[-1]._replace(collection=collection, expires=self.elapsed + state.millis / 1000)
+        self.writes[-1] = self.writes[-1]._replace(
+            collection=collection, expires=self.elapsed + state.millis / 1000, decided=True
+        )
         return reply, len(self.writes) - 1
 
     def _state(self, place: int) -> Key:
@@ -259,7 +265,7 @@ class _Model:
         """The writes of a key that a message's loses to."""
         later = 0
         for place, write in enumerate(self.writes):
-            if write.key == key and (write.dated > message.date or (write.message == message and write.step > step)):
+            if write.key == key and (write.step > step if write.message == message else write.dated > message.date):
                 later |= 1 << place
         return later
 
