@@ -383,4 +383,4 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [an-era-ahead-of-its-loss](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
 | [a-restore-beside-loads](a-restore-beside-loads.md) | values that a restore lost, though it succeeded | fixed |
 | [what-stock-clients-send-again](what-stock-clients-send-again.md) | pipelines that counted twice at a node that was cut off or drained | fixed, but for old redis-py and some pipelines |
-| [gaps-in-the-tools](gaps-in-the-tools.md) | an upgrade that kept memory, a retirement into a halt, a slow migration, and new peer ports | fixed; a busy counter's migration is open |
+| [gaps-in-the-tools](gaps-in-the-tools.md) | an upgrade that kept memory, a retirement into a halt, a slow migration, and new peer ports | fixed; three others are open |

@@ -15,3 +15,5 @@
 **A counter that never stands still can end too high after a migration that succeeds.** The copy counts the increments that are on their way twice, and the comparison agrees whenever as many others are on their way. That is the first history of [the proof](decisions-beside-a-migration.md#what-no-design-avoids), and needs no slow client. Failing every such counter was weighed, and not built: no migration beside a rate limiter could then succeed.
 
 **`import --from --overwrite` stops at a string of over 1 MiB whose key a decision has touched here.** Only a decision can replace such a key without undoing a newer write, and its values are smaller. Not tried. `TestAMigrationOverwritesADecidedKeyWithALargeString` shows it.
+
+**A home that has left a region of copies does not name its halt.** It knows of other regions' losses, but not that one started from copies. Not tried. `TestAHomeThatLeftARegionOfCopiesNamesItsHalt` shows it.
