@@ -28,6 +28,8 @@ type mixedKey struct {
 	name  []byte
 	// The shares of its calls, in percent.
 	blind, messages, atomic, fills, retimes, watches, ttls int
+	// A key that gets neither blind writes, messages nor fills may get one of these; see decidinglate.go.
+	deletes, delayed int
 
 	oracle.KeyHistory
 	notes []mixedCall
@@ -48,14 +50,21 @@ type mixedCall struct {
 	// atHome has one for each blind write that the key's first home had acknowledged when it began.
 	atHome     uint64
 	madeAtHome bool
+	// loggedBy is set in a delete that has been acknowledged.
+	loggedBy stamp.Time
 }
 
 func (w *world) newMixedKey(index int, name []byte) *mixedKey {
 	some := func(share int) int { return pick(w.dice, 0, share) }
-	return &mixedKey{
+	k := &mixedKey{
 		index: index, name: name, blind: pick(w.dice, 0, 10, 30), atomic: some(50), fills: some(20), retimes: some(15),
 		messages: some(25), watches: some(15), ttls: some(60), lastValue: "0",
 	}
+	if w.percent(25) {
+		k.blind, k.messages, k.fills, k.atomic = 0, 0, 0, 0
+		*pick(w.dice, &k.deletes, &k.delayed) = 25
+	}
+	return k
 }
 
 // useMixed reports whether it has made a call. They are spread over the run, in bursts.
@@ -72,6 +81,10 @@ func (c *caller) useMixed(k *mixedKey) bool {
 		c.writeBlind(k)
 	case w.percent(k.messages):
 		c.sendMixed(k)
+	case w.percent(k.deletes):
+		c.deleteMixed(k)
+	case w.percent(k.delayed):
+		c.delayMixed(k)
 	case w.percent(k.fills):
 		c.fillMixed(k)
 	case w.percent(k.retimes):
@@ -125,7 +138,7 @@ func (c *caller) finish(k *mixedKey, e *errand) {
 	e.what = fmt.Sprint("call ", number, k.notes[number].words)
 	c.run(e, func(*gateway.Op) {
 		c.calls[k.index] |= 1 << number
-		c.rest()
+		c.readAfter(k, number)
 	})
 }
 
@@ -200,7 +213,7 @@ func (c *caller) beginBlind(k *mixedKey, e *errand) {
 	w, number := c.w, len(k.Calls)
 	e.op.Kind, e.op.Keys = gateway.Del, [][]byte{k.name}
 	words := []string{"DEL"}
-	if w.percent(60) {
+	if k.deletes == 0 && w.percent(60) {
 		words = []string{"SET", k.newValue()}
 		e.op.Kind, e.op.Value = gateway.Set, []byte(k.lastValue)
 		if deadline := w.someDeadline(); !e.op.Plain && w.percent(k.ttls) && deadline > e.op.ID.Time && !w.gentle() {
@@ -265,6 +278,7 @@ func (c *caller) retimeMixed(k *mixedKey) {
 func (w *world) judgeMixed(k *mixedKey) {
 	k.Evicting = w.evict
 	w.orderMessages(k)
+	w.orderDeletes(k)
 	for i, c := range k.Calls {
 		if c.Way == oracle.Decided && !w.homesMoved() && !w.tuning.Has(nodeview.OverlookCuts) {
 			c.After |= k.notes[i].atHome

@@ -70,6 +70,42 @@ func TestDecisionsShowToTheirHolderWhereAMessageHasCrossed(t *testing.T) {
 	})
 }
 
+func TestDecisionsOutlastSeveralMessagesThatCrossThem(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		var held *gateway.Op
+		w.across(func(home, far *machine) {
+			message := w.stampAt(home)
+			held = w.insist(home, sentAfter(w.seatDecision("SET", "held", "NX"), message))
+			for step := range 3 {
+				w.insist(far, asStep(blindWrites["a set"], message, step))
+			}
+		})
+		w.expectHeldThroughout(held, w.regions[1])
+	})
+}
+
+func TestDecisionsOutlastAMessageThoughTheirHomeCrashesAsItArrives(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		home := w.regions[0]
+		w.across(func(_, far *machine) {
+			message := w.stampAt(far)
+			w.insist(far, asStep(blindWrites["a set"], message, 0))
+			w.runFor(10 * ms)
+			w.expectReply(home[0], w.seatDecision("SET", "held", "NX"), "OK")
+		})
+		logged := len(w.custody.changes[string(seat)])
+		w.stepUntil("the message", func() bool { return home[0].node.Status().Replicas[0].Watermark[1] > w.now+w.offset-100*ms })
+		if len(w.custody.changes[string(seat)]) > logged {
+			w.failf("it was mended too soon")
+		}
+		for _, m := range home {
+			w.crashFor(m, 10*ms)
+		}
+		w.awaitReady()
+		w.expectSeat("held")
+	})
+}
+
 func TestDecisionsShowToTheirHolderBesideAMessageThatIsNotYetApplied(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		home, far := w.regions[0][0], w.regions[1]

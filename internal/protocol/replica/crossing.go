@@ -22,7 +22,7 @@ const (
 
 // noteCrossing comes before the store takes a record, whose entry may be nil.
 func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
-	if !s.crossings.Concern(r) || !s.started || keyspace.Reserved(key) {
+	if !s.crossings.Concern(r) || s.phase != wire.Active || keyspace.Reserved(key) {
 		return
 	}
 	hash := keyspace.Hash(key)
@@ -64,11 +64,32 @@ func (s *decisions) recallResult(hash uint64, key []byte) {
 	}
 }
 
-// expectCrossings is for a replica that has just read its journal or its kept memory, whose results it has not noted.
-func (s *decisions) expectCrossings() {
+// findCrossings is for a replica that has just become active. Its logs have the results that the home may have yet to mend.
+func (s *decisions) findCrossings() {
 	for _, key := range decider.ProposalKeys {
 		s.crossings.Cover(wire.ProposalHead(s.Highest(key).Value).Time)
 	}
+	if s.crossings.Latest() == 0 {
+		return
+	}
+	since := max(s.purged, s.lastLoss())
+	for r := range s.origins {
+		for j := range s.origins[r].logs {
+			for _, e := range s.origins[r].logs[j].entries {
+				if mvcc.Decided(&e.Record) && e.Safe != 0 && e.From > since {
+					s.noteCrossing(e.Key, &e.Record, e)
+				}
+			}
+		}
+	}
+}
+
+// lastLoss returns when any region's group of the shard last lost writes, or zero.
+func (s *decisions) lastLoss() (at stamp.Time) {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		at = max(at, s.LostIn(r))
+	}
+	return at
 }
 
 func (s *decisions) tick() {
@@ -80,10 +101,8 @@ func (s *decisions) tick() {
 
 // tendCrossing reports whether a key's may still be mended.
 func (s *decisions) tendCrossing(key []byte, wait *mvcc.Wait) bool {
-	for r := range stamp.Region(stamp.MaxRegions) {
-		if s.gate.Loss(r).At > wait.Since { // the result may be gone
-			return false
-		}
+	if s.lastLoss() > wait.Since { // the result may be gone
+		return false
 	}
 	home := s.env.Scopes.HomeOf(key, s.env.Map).Region
 	had, heard := s.stable, s.stable

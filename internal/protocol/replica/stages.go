@@ -108,5 +108,6 @@ func (s *Replica) activate(closed stamp.Time) {
 	s.journal.saveMeta()
 	s.journal.recorded = s.env.Syncs.Next()
 	s.audit.tickDoubts() // other regions must not be told to refuse times that a refounding has gathered
+	s.decisions.findCrossings()
 	s.Tick(true)
 }

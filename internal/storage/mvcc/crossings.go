@@ -46,20 +46,28 @@ type keptResult struct {
 	*Entry
 	// limit, unless zero, is the lowest write that was right to replace it. It overrules none from there on.
 	limit stamp.Version
+	// highest is the highest delete that it has overruled. Another copy of that may be logged later.
+	highest stamp.Version
 }
 
 func (k *keptResult) overrules(r *Record) bool {
-	return Overrules(&k.Record, r) && (k.limit == stamp.Version{} || r.Version.Less(k.limit))
+	return (r.Version == k.highest && k.Version.Less(r.Version) || Overrules(&k.Record, r)) && (k.limit == stamp.Version{} || r.Version.Less(k.limit))
 }
 
-// meet takes another record of the key. Its history does not tell what kind of write it has replaced.
+// meet takes another record of the key.
 func (k *keptResult) meet(r *Record) {
-	h := historyOf(r)
-	if !Decided(r) && (r.Flags&Filled != 0 || !Overrules(&k.Record, r)) {
-		k.giveWayTo(h.write)
+	if Decided(r) {
+		return
 	}
-	if !Decided(r) {
-		k.giveWayTo(h.prior)
+	switch h := historyOf(r); {
+	case r.Flags&Filled != 0 || h.ofMessage:
+		k.giveWayTo(h.ordinary)
+	case k.overrules(r):
+		if k.giveWayTo(h.prior); k.highest.Less(r.Version) {
+			k.highest = r.Version
+		}
+	default:
+		k.giveWayTo(r.Version)
 	}
 }
 
@@ -124,7 +132,7 @@ func (c *Crossings) noteResult(s *Store, x *crossing, hash uint64, key []byte, r
 		if x == nil && !slices.ContainsFunc(held, func(other *Entry) bool { return kept.overrules(&other.Record) }) {
 			return nil
 		} else if x == nil {
-			x = c.begin(key, resultsBefore(held, r.Version), held)
+			x = c.begin(key, resultsAround(held, r.Version), held)
 		}
 	}
 	x.add(kept, &s.Horizon)
@@ -138,8 +146,8 @@ func (c *Crossings) noteWrite(s *Store, hash uint64, key []byte, r *Record) *cro
 		return nil
 	}
 	held := s.allOf(hash, key, topEntry)
-	results := resultsBefore(held, r.Version)
-	if len(results) == 0 || !Overrules(&results[len(results)-1].Record, r) {
+	results := resultsAround(held, r.Version)
+	if !slices.ContainsFunc(results, func(e *Entry) bool { return Overrules(&e.Record, r) }) {
 		return nil
 	}
 	return c.begin(key, results, append(held, &Entry{Record: *r}))
@@ -208,15 +216,13 @@ func (s *Store) allOf(hash uint64, key []byte, top *Entry) (held []*Entry) {
 	return held
 }
 
-// resultsBefore returns, in order, those that lead up to a version with no other write between.
-func resultsBefore(held []*Entry, version stamp.Version) (results []*Entry) {
+// resultsAround returns, in order, those that lead up to a version with no other write between, and all above it.
+func resultsAround(held []*Entry, version stamp.Version) (results []*Entry) {
 	var written stamp.Version
 	for _, e := range held {
-		switch {
-		case !e.Version.Less(version):
-		case Decided(&e.Record):
+		if Decided(&e.Record) {
 			results = append(results, e)
-		case written.Less(e.Version):
+		} else if written.Less(e.Version) && e.Version.Less(version) {
 			written = e.Version
 		}
 	}

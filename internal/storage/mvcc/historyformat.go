@@ -68,9 +68,11 @@ const (
 	itemDates = itemAimAtAbsence + 1
 	// itemOfMessage stands alone. Its number is zero.
 	itemOfMessage = itemDates + 1
+	// itemOrdinary is the history's field of that name, as itemWrite is, unless the rest implies it.
+	itemOrdinary = itemOfMessage + 1
 
 	labelBits = 7
-	_         = uint(1<<labelBits - 1 - itemOfMessage)
+	_         = uint(1<<labelBits - 1 - itemOrdinary)
 	// maxTime keeps an item within a varint.
 	maxTime = 1<<56 - 1
 )
@@ -82,7 +84,7 @@ const (
 //
 //go:noinline
 func (h *history) read(r *Record) {
-	last, hasWrite := r.Version.Time, false
+	last, hasWrite, hasOrdinary := r.Version.Time, false, false
 	var data []byte
 	var head uint64
 	own := &h.own
@@ -133,6 +135,8 @@ func (h *history) read(r *Record) {
 		case label == itemWrite && len(data) >= 8:
 			h.write, hasWrite = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, true
 			data = data[8:]
+		case label == itemOrdinary && len(data) >= 8:
+			h.ordinary, hasOrdinary, data = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, true, data[8:]
 		case label == itemPrior && len(data) >= 8:
 			h.prior, own, data = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, &h.priorDots, data[8:]
 		case label == itemReplaced && len(data) >= 8:
@@ -152,6 +156,9 @@ func (h *history) read(r *Record) {
 		h.write = r.Version
 	case !hasWrite && !h.own.Empty():
 		h.write = h.miss.Version
+	}
+	if !hasOrdinary && !h.ofMessage {
+		h.ordinary = h.write
 	}
 }
 
@@ -228,6 +235,9 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	w.data = h.dates.appendTo(w.data)
 	if h.ofMessage {
 		w.number(itemOfMessage, 0)
+	}
+	if h.ofMessage && h.ordinary.Time != 0 || r.Flags&Filled != 0 && !h.own.Empty() && h.ordinary != h.write {
+		w.version(itemOrdinary, h.ordinary)
 	}
 	if h.evicted != 0 {
 		w.time(itemEvicted, h.evicted)

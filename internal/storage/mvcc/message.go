@@ -1,7 +1,8 @@
 package mvcc
 
 // A message's write counts as made at its stamp, and so must lose to a later decision, although its
-// version is higher than the result's. It is marked, so that the key's home can tell; see package decider.
+// version is higher than the result's. It is marked, so that replicas can tell; see crossings.go.
+// A key's history keeps its highest other write, which was right to replace a result that missed it.
 
 // MarkOfMessage marks a new set or delete.
 func MarkOfMessage(write *Record) { write.History = append(newHistory(write), itemOfMessage) }

@@ -53,7 +53,8 @@ func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 
 // Replaced reports whether others can do without e, since a settled version beats
 // it. Of the writes that lost, they need the highest, each log's last, the highest
-// revisions, the last with none and the latest rows, to judge fills by.
+// revisions, the last with none and the latest rows, to judge fills by. A result
+// is judged by the highest that is no message's.
 func (s *Store) Replaced(e *Entry) bool {
 	record, ok := s.settled.Get(e.Hash, e.Key)
 	if !ok || !Supersedes(&record, &e.Record) || e.Version == record.Version && !e.isRetiming() {
@@ -72,5 +73,5 @@ func (s *Store) Replaced(e *Entry) bool {
 	}
 	mark, marked := FirstMark(&e.Record)
 	beatenMark := marked && e.Coordinator != 0 && !record.Version.Less(mark.Version) && bytes.Equal(e.History, mark.Record().History)
-	return (e.hasOwnDot() || beatenMark) && e.Rank() != all.write && e.Rank() != all.prior && all.beaten.At(e.log()) > e.From
+	return (e.hasOwnDot() || beatenMark) && e.Rank() != all.write && e.Rank() != all.prior && e.Rank() != all.ordinary && all.beaten.At(e.log()) > e.From
 }

@@ -45,6 +45,8 @@ type Call struct {
 	// Outdates has a bit for each message that must not take effect once this call has changed the
 	// key's value. MayOutdate has those that need not, once it has changed anything.
 	Outdates, MayOutdate uint64
+	// Outlasts has one for each delete that must not take effect once this call has given the key a value where it had none.
+	Outlasts uint64
 }
 
 // KeyHistory is all that was done to a key, and what it held in the end.
@@ -107,6 +109,9 @@ func (h *KeyHistory) Linearize() error {
 					next.content, next.outdated, next.excused = o.left, p.outdated, p.excused
 					if o.left.found != o.found.found || o.left.value != o.found.value {
 						next.outdated |= c.Outdates &^ next.taken
+					}
+					if o.left.found && !o.found.found {
+						next.outdated, next.excused = next.outdated|c.Outlasts&^next.taken, next.excused|c.Outlasts&^next.taken
 					}
 					if o.wrote || c.Way == Blind {
 						next.excused |= (c.Outdates | c.MayOutdate) &^ next.taken

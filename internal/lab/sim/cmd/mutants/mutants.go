@@ -47,11 +47,12 @@ var mutants = []mutant{
 
 	{"freshVersion", place, "lift := b.Since - grace + 1", "lift := b.Time"},
 	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},
-	{"noCrossings", "protocol/replica/crossing.go", "|| !s.started ||", "|| s.started ||"},
+	{"noCrossings", "protocol/replica/crossing.go", "s.phase != wire.Active", "s.phase == wire.Active"},
 	{"reviveOverWrite", crossings, "k.limit = write", "_ = write"},
 	{"deleteOverCreation", crossings, "r.Expires < DatesOf(result).Created.Time", "false"},
 	{"creationOverDelete", crossings, "r.Expires < DatesOf(result).Created.Time", "DatesOf(result).Created.Time != 0"},
 	{"showOverruled", "protocol/replica/crossing.go", "if s.crossings.Any() {\n\t\treturn", "if false {\n\t\treturn"},
+	{"forgetCrossings", "protocol/replica/crossing.go", "e.From > since", "e.From < since"},
 	{"noResend", "protocol/gateway/resend.go", "if !found || op.since", "if true || op.since"},
 	{"runGivenUp", batch, "if c.undoesLaterWrite(cell) {", "if false {"},
 	{"readUnconfirmed", "protocol/replica/commit.go", "if decider.IsReceipts(e.Key) {", "if false && decider.IsReceipts(e.Key) {"},
