@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -227,11 +226,10 @@ func (c *caller) beginBlind(k *mixedKey, e *errand) {
 		}
 		e.op.Kind, e.op.Value, e.op.TTL = gateway.Atomic, nil, 0
 	}
-	call, made := k.begin(c, oracle.Blind, e.op.Plain, words...), cmp.Or(e.op.ID.Time, w.now+w.offset)
+	call := k.begin(c, oracle.Blind, e.op.Plain, words...)
 	e.judge = func(*gateway.Op) {
 		k.notes[number].madeAtHome = k.notes[number].madeAtHome || e.answeredIn == 0
-		// One that commits as its ID lapses may lose to a decision that missed it.
-		call.Certain = call.Certain || w.moment().Clock+w.tuning.Heartbeat < made+w.tuning.Grace
+		call.Certain = true
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
@@ -205,4 +206,27 @@ func TestDecisionsFromAPausedNodeUndoNoLaterWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The write is logged in the last moments of its ID, and commits only after a decision. Its node waits for
+// long, as a busy one does. An atomic write's marks have committed in time.
+func TestDecisionsBeatNoWriteThatIsAcknowledgedAsItsIDLapses(t *testing.T) {
+	patient := func(p *plan) { p.tuning.Grace, p.tuning.WriteWait = 2*second, second }
+	forBlindWrites(t, []int{3}, patient, func(w *world, write gateway.Op) {
+		order := w.deciders()
+		w.insist(order[0], w.seatOp(gateway.Set, []byte("5")))
+		w.runFor(10 * ms)
+		write.ID = w.seatOp(gateway.Set, nil).ID
+		w.runFor(1970 * ms)
+		await := w.begin(order[2], write)
+		w.stepUntil("its value in a journal", func() bool {
+			return slices.ContainsFunc(w.custody.changes[string(seat)], func(ch change) bool { return ch.written.Time == write.ID.Time })
+		})
+		w.cutPipes(300*ms, pipesBetween(order[2:], order[:2])...)
+		w.runFor(270 * ms)
+		w.expectReply(order[0], w.seatDecision("INCR"), "6")
+		if acknowledged := await().Err == nil; acknowledged || write.Kind == gateway.Atomic {
+			w.expectSeat(map[bool]string{true: "", false: "blind"}[write.Kind == gateway.Del])
+		}
+	})
 }

@@ -146,6 +146,8 @@ func (c *atomic) next(g *Gateway) {
 		return
 	}
 	switch c.endStep(op); {
+	case step == wire.MarkStep && c.committedTooLate(g):
+		g.refuse(op, errUnacked)
 	case len(c.later) > 0:
 		c.parts, c.later = c.later, nil
 		g.sendStep(op)

@@ -103,3 +103,9 @@ func (g *Gateway) outdated(op *Op, p *part) error {
 func (l *look) outlasts(found *Result, record *mvcc.Record) bool {
 	return !l.is(writes) && found.outline != nil && mvcc.Overrules(found.outline, record)
 }
+
+// committedTooLate reports whether a write or its marks were confirmed only after its ID had lapsed.
+// A result that has missed it may then have the higher version, so it must not be acknowledged.
+func (w *write) committedTooLate(g *Gateway) bool {
+	return w.past.Max()-g.env.Tuning.Grace >= w.version.Time
+}

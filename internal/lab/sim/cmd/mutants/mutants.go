@@ -53,6 +53,7 @@ var mutants = []mutant{
 	{"creationOverDelete", crossings, "r.Expires < DatesOf(result).Created.Time", "DatesOf(result).Created.Time != 0"},
 	{"showOverruled", "protocol/replica/crossing.go", "if s.crossings.Any() {\n\t\treturn", "if false {\n\t\treturn"},
 	{"forgetCrossings", "protocol/replica/crossing.go", "e.From > since", "e.From < since"},
+	{"ackLapsed", "protocol/gateway/superseded.go", "w.past.Max()-g.env.Tuning.Grace >= w.version.Time", "false"},
 	{"noResend", "protocol/gateway/resend.go", "if !found || op.since", "if true || op.since"},
 	{"runGivenUp", batch, "if c.undoesLaterWrite(cell) {", "if false {"},
 	{"readUnconfirmed", "protocol/replica/commit.go", "if decider.IsReceipts(e.Key) {", "if false && decider.IsReceipts(e.Key) {"},
