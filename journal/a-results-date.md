@@ -56,13 +56,9 @@ That model also found that a write counted as delayed by a pause only in the 100
 - On a key that decisions keep creating and ending, such as a busy lock, a `WP.SET` or `WP.DEL` that takes over 100 ms to arrive gets `BADID`, as does one from a clock that slow. A client whose earlier copy may have landed cannot take a new ID, and fails.
 - Such an old write waits one local round trip.
 
-## What is left
+## What was left
 
-- A write that a replica has logged in time, but that commits late since that replica was cut off, still replaces the decisions that missed it. Its client was given no answer.
-- A write with an old ID that the network has delayed replaces later amendments.
-- A decision that finds its key as it wants it, such as `SADD` of a member, has no date. An earlier message replaces it.
-- A write that reaches its replica in the last few milliseconds of its ID's life may lose to a result that missed it.
-- An ordinary write in another region still replaces the decisions that missed it. While both sides of a cut serve, one acknowledged call must give way: the home cannot tell that history from one without the write. Only this order loses no write.
+The refusals of old IDs, and the cases that still slipped through, were taken up by [a later change](blind-writes-against-decisions.md).
 
 ## Tests
 

@@ -20,7 +20,7 @@
 
 - A retired region that has not released counts as lost, however it was retired. `home resume` gives up only the regions that were retired when the command began.
 - A removed rule stays in the table, and follows the next shorter one. So its waits reach no other key.
-- A change of scope takes the prefix's rules along. The old shards report each rule's halt, and the time of their last receipts. The new shards halt those keys, and give `BADID` to older IDs.
+- A change of scope takes the prefix's rules along. The old shards report each rule's halt, and the new shards halt those keys. The change waits until the prefix's receipts are too old, as it does for its tombstones.
 - One time stands for all accepted losses, so a region that is added later does not start halted.
 - A halt is a problem in status. A shard that nobody has asked to decide is still left out.
 
@@ -29,7 +29,9 @@
 | option | why not |
 | --- | --- |
 | Refuse to change a scope during a halt | An abandoned scope could cache nothing until its longest hold had ended. |
-| Wait out the receipts before a change of scope | A receipt does not tell its key, so on a busy cluster every change would refuse its prefix for a minute. |
+| Give `BADID` to every ID from before a change of scope | It was built first, and broke the promise that an ID is good for 60 s. |
+| Wait out all receipts before a change of scope | On a busy cluster every change would refuse its prefix for a minute. So receipts now name the keys that got no result. |
+| Ask the old shards for a receipt | They may be in other regions, or have lost their own. |
 | Judge a wound-down region by the heir's record of its losses | It would rest on that record's arrival. A missing release needs no evidence. |
 | Tell an old `Resumed` from a new one by the region's final time | That time leads the clocks. The format of the cached map tells which release retired a region, so those keep the old meaning. |
 
@@ -39,7 +41,7 @@
 
 - The table has new fields, and the cached map is in format 2, which earlier releases refuse.
 - Up to 64 removed rules stay, and each decided key is compared with them. Beyond that the oldest hand their waits to the next shorter rule. If one of those waits for a live region that is halted, that rule's other keys then wait too.
-- After a change of scope, a resend from before it gets `BADID` where it would have got its first reply. If any key was decided in the old shards just before, so do the prefix's new IDs for up to 300 ms.
+- A decision that changes nothing keeps up to 128 bytes of its key for a minute, once for each batch. A change of that key's scope waits out that minute.
 - A cluster that makes no decisions must run `home resume` once its default home is gone, or `status --check` fails.
 
 **Tests.** `TestHaltsAndReceiptsFollowAKey` in the simulator plays random series of those commands and losses. It checks holds, resends, needless halts, errors and status. Others are in `topology/homes_test.go`, `control/cache_test.go` and `test/membership/homes_test.go`.

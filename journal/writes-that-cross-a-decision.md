@@ -38,8 +38,7 @@ Three bytes in a message's write, which also takes the slower way through the me
 
 ## What is left
 
-- Until the new result arrives, ordinary reads show the message's write: for a few milliseconds in the home, and for a round trip or the rest of a cut elsewhere.
-- The note is only in memory, and only at the home. It is missed if the deciding replica was starting as the write arrived, or if the home moves just then. The message then wins, as before.
+- Readers saw the message's write until the new result arrived, and the note was only in the home's memory. [A later change](blind-writes-against-decisions.md) mended both.
 - After a long cut, the backlog may leave out a change of TTL that the result has already replaced in its own region.
 - An ordinary write from before the message's stamp that reaches the home after the mending loses, as it does to the message.
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
@@ -36,18 +38,23 @@ func (w *world) orderDeletes(k *mixedKey) {
 func (c *caller) delayMixed(k *mixedKey) {
 	w, number := c.w, len(k.Calls)
 	defer c.rest()
+	if k.delaying { // one that is made takes the dates of the results that it replaces
+		return
+	}
+	k.delaying = true
 	e := &errand{what: "delayed write", op: gateway.Op{Token: c.token, ID: stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()}}}
 	w.highest = max(w.highest, e.op.ID.Time)
 	c.beginBlind(k, e)
 	made := max(e.op.ID.Time, c.token.Now) + 2
 	w.after(w.between(nodeview.ReadWait, 2*nodeview.ReadWait), func() {
-		late := w.now+w.offset > made+nodeview.ReadWait+2*w.tuning.Heartbeat
+		m := pick(w.dice, w.regions[0]...)
+		late := m.running() && m.clock() > made+nodeview.ReadWait+2*w.tuning.Heartbeat
 		for _, call := range k.Calls {
 			if late && call.Certain && call.Since > made && !w.homesMoved() && w.doomed == 0 {
 				w.count("decisions after a delayed write")
 				call.Outdates |= 1 << number
 			}
 		}
-		w.sendErrand(e, pick(w.dice, w.regions[0]...), 0, func(*gateway.Op) {})
+		w.sendErrand(e, m, 0, func(op *gateway.Op) { k.delaying = op.Err != nil && !errors.Is(op.Err, gateway.ErrResend) })
 	})
 }

@@ -29,6 +29,7 @@ type mixedKey struct {
 	blind, messages, atomic, fills, retimes, watches, ttls int
 	// A key that gets neither blind writes, messages nor fills may get one of these; see decidinglate.go.
 	deletes, delayed int
+	delaying         bool
 
 	oracle.KeyHistory
 	notes []mixedCall
