@@ -27,7 +27,7 @@ The price is paid when directories are moved *and* another disk of the group is 
 
 ## What stays
 
-A snapshot of a whole volume keeps inodes, and so does a copy that is written over the files of the same run.
+A snapshot of a whole volume keeps inodes, and so does a copy that is written over the files of the same run, if that was killed.
 
 **Two disks, with the third replica out.** No system can do better here. In one history, two machines lose power at time t. In the other they are snapshotted at t, acknowledge a write, and are put back. If no other node heard of that write, every node and disk is the same in both, and so is a new session's request. It gets the same answer. In the first history that must be the value, or an acknowledged write would be lost with its disks intact. So in the second it is the value too, though that was replaced. The writer's own token differs, and gets `LOST`.
 

@@ -14,6 +14,8 @@ An independent test of the fix, by a model, found that status hid this halt unti
 
 **Cost.** A backup looks just like a directory that was moved. So moving two of a group's directories at once halts its decisions too. A node also remembers that its files were once a copy until its group's next audit. So a group whose directories were moved one by one halts once, if all its machines are then rebooted together. The journal has a new optional field.
 
-**What stays.** A snapshot of a whole volume keeps its inodes, and [cannot be told from a reboot](copied-journals.md#what-stays). Only `--restored` halts that. An import into a new cluster halts nothing either.
+**A backup that was written over the files.** An independent test of restores, by a model, backed up running nodes with `cp -a`, stopped them, and copied the backups over the originals. A hold was granted twice. The witness had kept its inode, so the journal was only unproved, and no copy. A journal now makes a new witness as it closes, as it already did on opening (`TestACopyOfAnOpenJournalShowsThoughItIsWrittenOverTheClosedOne`). We first counted any open journal with a changed manifest as a copy. That also catches nodes that were killed, but a `chown` at a container's start would then halt decisions after every crash of a group, so it was not kept.
+
+**What stays.** A backup from a run that was then killed, if it is written over the files, passes for a `chown`. A snapshot of a whole volume keeps its inodes, and [cannot be told from a reboot](copied-journals.md#what-stays). Only `--restored` halts that. An import into a new cluster halts nothing either.
 
 **Tests.** `TestDecisionsHaltOnceAWholeClusterIsPutBackFromCopies`, `TestStatusTellsOfAStartFromCopiesBeforeAnyDecision` and `TestDecisionsGoOnIfAGroupHasTwoOriginalDisks`.

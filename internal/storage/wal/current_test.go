@@ -44,3 +44,15 @@ func TestOnlyTheSameFilesInTheSameBootAreCurrent(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyOfAnOpenJournalShowsThoughItIsWrittenOverTheClosedOne(t *testing.T) {
+	r := newRig(t)
+	r.add(2)
+	backup := r.read(r.journal)
+	r.add(1)
+	r.must(r.Close())
+	r.restore(r.journal, backup)
+	if found := r.reopen(); !found.Copied {
+		t.Errorf("it passes for the original: %+v", found)
+	}
+}

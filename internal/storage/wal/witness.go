@@ -26,8 +26,8 @@ import (
 // that it shares with the unsynced batches has lasted: in the same boot, on the same
 // mount of the file system, and as the same file, not a copy.
 //
-// Each Open makes a new file. So a copy from an earlier run shows even if it was written over
-// the original. One from the same run shows by the manifest's change time, which no copy can set.
+// Open and Close each make a new file. So a copy from before either shows even if it was written over
+// the original. One from a run that was killed shows by the manifest's change time, which no copy can set.
 // A chown moves that too, so it costs the journal only its proof of being Current.
 //
 // The file is these 8-byte words.
@@ -187,6 +187,18 @@ func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
 		return nil, err
 	}
 	return unix.Mmap(int(f.Fd()), 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// renewWitness makes a new file that says the same. If the disk has no room for it, the old one stays true.
+func (j *Journal) renewWitness() {
+	old := j.witness
+	renewed, err := j.machine.mapWitness(j.dir.Name(), testimony{
+		appended: word(old, appendedWord), synced: word(old, syncedWord), copiedAt: word(old, copiedWord), unprovedAt: word(old, unprovedWord),
+	})
+	if err == nil {
+		j.witness = renewed
+		_ = errors.Join(renewed.store(changedWord, word(old, changedWord)), old.close()) // its page has just been written, so neither can fail
+	}
 }
 
 var errFault = errors.New("the disk is full or failing")
