@@ -118,6 +118,10 @@ func (c *expire) found(g *Gateway) {
 		*found = c.retiming.target
 		c.prepareToWrite()
 		c.send(g)
+	case found.Type != table.String && found.outline != nil && mvcc.DatesOf(found.outline).Source == c.retiming.target.Version:
+		// A decision has kept the target's deadline, so the change cannot count as made before it.
+		c.request.Write.Retiming, c.deadline = stamp.Version{}, max(c.deadline, g.env.Mono+2*g.writeWait(c.Op))
+		c.decideInstead(g)
 	case c.Outlasts != 0 && !c.sentWrite && found.follows(c.Outlasts):
 		*found = Result{} // its target had expired in between
 		c.answer(g)

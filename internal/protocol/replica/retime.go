@@ -39,10 +39,16 @@ func (s *versions) mayRepeat(req *wire.Request, target stamp.Version) (ok, repla
 		top, _ = s.store.Find(hash, key, &mvcc.Everything)
 	}
 	if target.Less(top.Version) {
-		replaced = s.tooOld(top.Version.Time)
+		replaced = s.tooOld(top.Version.Time) && !takesTTLOf(&top, target)
 		return !replaced, replaced
 	}
 	return top.Version == target || s.store.Awaits(hash, key, target), false
+}
+
+// takesTTLOf reports whether a change of a version's TTL holds for a higher record too, as for a twin, or a
+// result with that version's deadline. No tombstone lies between those, however old their versions are.
+func takesTTLOf(r *mvcc.Record, version stamp.Version) bool {
+	return mvcc.IsTwin(r, version) || mvcc.Decided(r) && r.Flags&mvcc.Dead == 0 && mvcc.DatesOf(r).Source == version
 }
 
 // retimed returns the record that changes the TTL of the version which a read found,
