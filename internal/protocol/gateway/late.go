@@ -44,6 +44,8 @@ type Line struct {
 	dated, written stamp.Time
 	// sideBySide has the times of the versions of those that were, while later ones may have waited.
 	sideBySide []stamp.Time
+	// number, unless zero, names it in resend.go.
+	number uint64
 }
 
 // lineOf returns the Op's Line, or one of its own.

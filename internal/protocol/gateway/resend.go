@@ -18,18 +18,23 @@ var ErrResend = fmt.Errorf("%w a key has changed since this write's ID; if it is
 // maxAsked bounds each half of the resends that a node remembers.
 const maxAsked = 1 << 13
 
-// resends has the writes that the node has asked for again, by ID. The newer half comes first.
-type resends [2]map[stamp.Version]asked
+// resends has the writes that the node has asked for again, by ID.
+type resends struct {
+	newer, older map[stamp.Version]asked
+	// lastAt is when it last asked, and lines counts the connections on which it has.
+	lastAt stamp.Time
+	lines  uint64
+}
 
-// asked says when that was, by the monotonic clock, and on which connection.
+// asked says when that was, by the monotonic clock, and on which Line.
 type asked struct {
-	at stamp.Time
-	on *Line
+	at   stamp.Time
+	line uint64
 }
 
 func (r *resends) find(id stamp.Version) (a asked, found bool) {
-	if a, found = r[0][id]; !found {
-		a, found = r[1][id]
+	if a, found = r.newer[id]; !found {
+		a, found = r.older[id]
 	}
 	return a, found
 }
@@ -40,18 +45,27 @@ func (g *Gateway) askAgain(op *Op) error {
 	if _, found := r.find(op.ID); found {
 		return ErrResend
 	}
-	if r[0] == nil || len(r[0]) == maxAsked {
-		r[0], r[1] = map[stamp.Version]asked{}, r[0]
+	if r.newer == nil || len(r.newer) == maxAsked {
+		r.newer, r.older = map[stamp.Version]asked{}, r.newer
 	}
-	r[0][op.ID] = asked{g.env.Mono, op.Line}
+	if op.Line != nil && op.Line.number == 0 {
+		r.lines++
+		op.Line.number = r.lines
+	}
+	r.newer[op.ID], r.lastAt = asked{g.env.Mono, lineOf(op).number}, g.env.Mono
 	return ErrResend
 }
 
 // resentAt returns when a write came, if that was in answer to askAgain, and otherwise zero. One that
 // waited in a pause, or that came on another connection just then, may only be a second delayed copy.
 func (g *Gateway) resentAt(op *Op) stamp.Time {
-	a, found := g.resends.find(op.ID)
-	if found && a.on != op.Line {
+	r := &g.resends
+	if r.newer == nil || g.env.Mono-r.lastAt > g.env.Tuning.Grace { // all their IDs have lapsed
+		r.newer, r.older = nil, nil
+		return 0
+	}
+	a, found := r.find(op.ID)
+	if found && a.line != lineOf(op).number {
 		a.at += nodeview.ReadWait
 	}
 	if !found || op.since <= a.at || g.waitedInPause(op) {
