@@ -11,7 +11,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-version-that-moved-after-a-fallback](a-version-that-moved-after-a-fallback.md) | a retry that was another write | fixed |
 | [an-expire-that-waited](an-expire-that-waited.md) | an `EXPIRE` that ended a later value | fixed |
 | [a-write-that-was-held-for-ever](a-write-that-was-held-for-ever.md) | a write that got no answer while its shard lacked room | fixed |
-| [an-expiry-against-an-extension](an-expiry-against-an-extension.md) | an expired key that comes back, and why no fix keeps the other promises | open |
+| [an-expiry-against-an-extension](an-expiry-against-an-extension.md) | an expired key that comes back, and why no fix keeps the other promises | fixed for most cases with no fault |
 | [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed, but ended values [need `LATE`](an-atomic-write-born-expired.md) |
 | [an-atomic-write-born-expired](an-atomic-write-born-expired.md) | a slow clock, and `LATE` | fixed |
 | [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
@@ -60,16 +60,16 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [the-largest-transaction](the-largest-transaction.md) | a record that outgrew its limit and spoiled a journal | fixed |
 | [gaps-beside-the-late-fixes](gaps-beside-the-late-fixes.md) | misdated plain writes | open: through the stalled node, and two deletes' counts |
 | [a-pipeline-that-go-redis-resent](a-pipeline-that-go-redis-resent.md) | writes behind a read that a stock client resends | fixed, but for pipelines that arrive in pieces |
-| [a-write-after-an-unanswered-one](a-write-after-an-unanswered-one.md) | a cancelled write that beat its session's next | fixed, but for a session's first call |
+| [a-write-after-an-unanswered-one](a-write-after-an-unanswered-one.md) | a cancelled write that beat its session's next | fixed |
 | [a-message-with-two-stamps](a-message-with-two-stamps.md) | a message that took another's ID | fixed |
 
 ## Decisions and scripts
 
 | entry | about | state |
 | --- | --- | --- |
-| [a-results-date](a-results-date.md) | messages, late writes and a loss erased later decisions | open: writes that cannot be dated |
+| [a-results-date](a-results-date.md) | messages, late writes and a loss erased later decisions | replaced in part by [blind-writes-against-decisions](blind-writes-against-decisions.md) |
 | [what-a-decision-must-see](what-a-decision-must-see.md) | decisions that missed acknowledged writes, or ran after their timeout | fixed |
-| [writes-that-cross-a-decision](writes-that-cross-a-decision.md) | a message's write or an `EXPIRE` that crossed a decision | open: reads before it is mended |
+| [writes-that-cross-a-decision](writes-that-cross-a-decision.md) | a message's write or an `EXPIRE` that crossed a decision | replaced in part by [blind-writes-against-decisions](blind-writes-against-decisions.md) |
 | [a-decision-that-its-region-did-not-show](a-decision-that-its-region-did-not-show.md) | another node missed an answered `INCR` | fixed |
 | [a-watch-between-two-replicas](a-watch-between-two-replicas.md) | two workers took one job, and retries never ended | fixed |
 | [a-refused-watch](a-refused-watch.md) | an unguarded `EXEC`, and a spoilt connection | fixed |
@@ -235,7 +235,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-default-that-was-a-fill](a-default-that-was-a-fill.md) | a `get_or_set` that erased a value | fixed for constants |
 | [a-body-that-undici-still-held](a-body-that-undici-still-held.md) | a Node.js proxy that crashed, and a WebSocket that was not followed | fixed |
 | [a-logout-that-saw-nothing](a-logout-that-saw-nothing.md) | five faults of the Express and Django stores | fixed |
-| [marks-that-were-dropped](marks-that-were-dropped.md) | nine paths to a stale read | fixed, but for a callee's second fallback |
+| [marks-that-were-dropped](marks-that-were-dropped.md) | nine paths to a stale read | fixed |
 | [connectors-that-did-harm](connectors-that-did-harm.md) | a hang, a cut stream, a growing token, and needless refusals | fixed, but for a large response's cookie |
 | [other-servers-and-layers](other-servers-and-layers.md) | nine faults with gRPC, baggage, Echo, Daphne, uWSGI and Hypercorn | fixed |
 | [a-cut-off-node-and-a-cookie](a-cut-off-node-and-a-cookie.md) | a node that took a healthy region for silent | fixed |
@@ -366,7 +366,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [settled-while-out-of-office](settled-while-out-of-office.md) | a resumed replica showed a write that was not secure | fixed |
 | [barring-old-ids](barring-old-ids.md) | what other regions promise before a recovery hides values | fixed |
 | [a-gap-that-newcomers-copied](a-gap-that-newcomers-copied.md) | moves and rebuilds before a retirement emptied a survivor's shard | replaced in part by [a-retirement-waits-for-the-operator](a-retirement-waits-for-the-operator.md) |
-| [an-aggregator-that-heard-only-itself](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | open |
+| [an-aggregator-that-heard-only-itself](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | fixed |
 | [dependents-that-came-with-a-copy](dependents-that-came-with-a-copy.md) | an inquest overlooked the writes of rebuilt nodes | fixed |
 | [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
 | [a-clock-that-a-reboot-put-right](a-clock-that-a-reboot-put-right.md) | expired values after a reboot, for one wrong clock | fixed |
@@ -384,3 +384,21 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-restore-beside-loads](a-restore-beside-loads.md) | values that a restore lost, though it succeeded | fixed |
 | [what-stock-clients-send-again](what-stock-clients-send-again.md) | pipelines that counted twice at a node that was cut off or drained | fixed, but for old redis-py and some pipelines |
 | [gaps-in-the-tools](gaps-in-the-tools.md) | an upgrade that kept memory, a retirement into a halt, a slow migration, and new peer ports | fixed; three others are open |
+| [blind-writes-against-decisions](blind-writes-against-decisions.md) | late and crossing writes that erased decisions, and retries that were refused for good | fixed, but for a late commit; one part cannot be |
+| [a-write-as-its-id-lapses](a-write-as-its-id-lapses.md) | an acknowledged write that a decision beat | fixed |
+| [writes-with-no-version-to-pass](writes-with-no-version-to-pass.md) | an unanswered first call, or a write behind a sync, that beat a later write | fixed |
+| [a-fallback-with-the-same-text](a-fallback-with-the-same-text.md) | three ways to forget a second fallback | fixed |
+| [stamps-of-retries-and-copies](stamps-of-retries-and-copies.md) | Celery's retries and callbacks, and a copied `none` | fixed |
+| [a-touch-that-undid-a-login](a-touch-that-undid-a-login.md) | four faults of the Express store | fixed |
+| [outages-that-ended-other-streams](outages-that-ended-other-streams.md) | five needless failures of streams and messages | fixed |
+| [granian-and-daphne](granian-and-daphne.md) | dropped headers, and broken streams that looked whole | fixed, but a caller may wait |
+| [a-fakes-failed-script](a-fakes-failed-script.md) | fakes that undid a failed script's writes | fixed |
+| [echos-error-handler](echos-error-handler.md) | a write that Echo's error handler makes after the middleware has returned | open |
+| [what-a-delete-counts](what-a-delete-counts.md) | a reader that saw part of a `DEL`, and wrong counts | fixed, but for the counts |
+| [the-proofs-checked](the-proofs-checked.md) | what each proof of a limit covers | current |
+| [a-change-of-ttl-that-was-dropped](a-change-of-ttl-that-was-dropped.md) | an `EXPIRE` beside a first decision or a twin | fixed |
+| [long-replies-on-a-full-shard](long-replies-on-a-full-shard.md) | `BUSY` for deletes and changes of TTL | fixed, but for calls with an ID |
+| [a-counter-that-filled-its-shard](a-counter-that-filled-its-shard.md) | receipts that got other writes `OOM` | fixed |
+| [links-that-outlived-their-keys](links-that-outlived-their-keys.md) | a leaked key that worked until a restart | fixed |
+| [fuzzing-the-interpreter](fuzzing-the-interpreter.md) | work that scripts did not count | fixed |
+| [an-error-from-an-old-table](an-error-from-an-old-table.md) | a needless `ERR` from a node with old scopes | fixed |

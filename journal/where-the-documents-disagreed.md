@@ -8,7 +8,7 @@ An independent model that listed the promises found twenty places where two docu
 | Overload | It turns away only new sessions. | Known issue: a machine that is short of CPU. |
 | Who is refused | Only those in the table of promise 3. | Known issues: healings, and writes that outrun a link. `ErrTryAgain` now names replicas that are down. |
 | `ERR` | No write was made. | Known issue: a script's own error. That is also a promise, to act as Redis does, so the two cannot both hold. |
-| A TTL beside two fills | The change holds. | [Checked with the other rows on TTLs](an-expiry-against-an-extension.md). |
+| A TTL beside two fills | The change holds. | The other page was outdated, and a test now demands the new deadline. |
 | Short stalls | A plain write that waited undoes no later one. | Known issue: a write that got no answer. |
 | Exports | They have every acknowledged write. | Known issue: a region that is away. Failing there was weighed. Scripts that save a region in an outage rely on the status 0. |
 | Clocks | No promise depends on them. | Known issues: clocks that are all fast, and a rebooted region that waits. |
