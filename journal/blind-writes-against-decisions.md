@@ -37,12 +37,13 @@ A lone `DEL`, and `SADD`, `HSET` and `ZADD`, now get a date even if they change 
 
 The result **overrules** the write if the write fits in ahead of it. A message's write does, by its promise. So does a delete that was logged before the value was created, since the key had no value just then. The home writes such a result again, as it did for messages. Every replica of every region now keeps it meanwhile, and shows it to readers.
 
-Four first tries were wrong:
+Five first tries were wrong:
 
 - A replica judged a write only against its key's highest record. One that had the mend, but no view with it yet, showed the delete.
 - A replica gave up waiting for the mend by the purge line, which an import or one dead node holds back.
 - A key's history did not tell whether a replaced write was a message's, so two messages counted as an ordinary write and a message. It now keeps its highest ordinary write.
 - The notes were only in memory. A replica that starts now finds them in its logs.
+- A new home that still waited for a release could not mend, and its replicas outbid each other without end. The simulator found that. They now wait.
 
 ## What no fix can do
 

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Stories of the writes that a result overrules, and of those that are asked for again.
@@ -228,5 +230,25 @@ func TestDecisionsBeatNoWriteThatIsAcknowledgedAsItsIDLapses(t *testing.T) {
 		if acknowledged := await().Err == nil; acknowledged || write.Kind == gateway.Atomic {
 			w.expectSeat(map[bool]string{true: "", false: "blind"}[write.Kind == gateway.Del])
 		}
+	})
+}
+
+func TestDecisionsAreNotFoughtOverWhileTheirHomeAwaitsARelease(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		old, heir := w.regions[0], w.regions[1]
+		w.runFor(100 * ms)
+		w.cutPipes(2*second, pipesBetween(heir, old)...)
+		w.insist(heir[0], w.seatOp(gateway.Del, nil))
+		w.runFor(10 * ms)
+		w.expectReply(old[0], w.seatDecision("SET", "held", "NX"), "OK")
+		w.runFor(200 * ms)
+		w.cutPipes(2*second, pipesBetween(old, heir)...)
+		w.changeHomes(topology.HomeChange{Do: topology.SetHome, Region: 1})
+		w.runFor(second)
+		if n := len(w.custody.changes[string(decider.ProposalKeys[1])]); n > 0 {
+			w.failf("needless claims: the heir has journalled %d proposals", n)
+		}
+		w.runFor(second)
+		w.expectSeat("held")
 	})
 }

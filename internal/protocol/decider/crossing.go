@@ -48,6 +48,12 @@ func (d *Decider) crossingOf(key []byte) *crossing {
 	return d.crossings[string(key)]
 }
 
+// MayMend reports whether this region is a key's home, and needs no operator's word to decide it.
+func (d *Decider) MayMend(key []byte) bool {
+	rule := d.Env.Scopes.HomeOf(key, d.Env.Map)
+	return rule.Region == d.home && !d.Halted() && !d.homes().Awaits(rule.Halt.At) && d.unreleased(&rule).At == 0
+}
+
 // Crossed says that a result may overrule a key's record. The replica repeats that until it is mended.
 func (d *Decider) Crossed(key []byte) {
 	if len(d.crossings) < maxMending {
@@ -71,10 +77,10 @@ func (d *Decider) tendCrossings() (due bool) {
 	for _, name := range slices.Sorted(maps.Keys(d.crossings)) {
 		key, x := []byte(name), d.crossings[name]
 		ready, pending := d.judgeCrossing(key, x)
-		switch {
-		case !ready && !pending, d.Halted(), d.Env.Scopes.HomeOf(key, d.Env.Map).Region != d.home:
+		switch rule := d.Env.Scopes.HomeOf(key, d.Env.Map); {
+		case !ready && !pending, !d.MayMend(key):
 			delete(d.crossings, name)
-		case !ready:
+		case !ready, d.awaitsRelease(&rule), d.Env.Scopes.Fences(key): // replicas would outbid each other in vain
 			x.dueAt = 0
 		case x.dueAt == 0:
 			x.dueAt, due = d.Env.Mono, due || d.turn.stage != idle

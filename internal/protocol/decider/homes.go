@@ -131,11 +131,26 @@ func (d *Decider) unreleased(rule *topology.Home) topology.Halt {
 		if since == 0 || r == rule.Region {
 			continue
 		}
-		if halt := d.haltOf(r); halt.At != 0 && wire.ProposalHead(d.Replica.Highest(reservedKey(releaseClass, r)).Value).Released < since {
+		if halt := d.haltOf(r); halt.At != 0 && d.releasedBy(r) < since {
 			return halt
 		}
 	}
 	return topology.Halt{}
+}
+
+// releasedBy returns the last epoch that region r is known to have released.
+func (d *Decider) releasedBy(r stamp.Region) uint64 {
+	return wire.ProposalHead(d.Replica.Highest(reservedKey(releaseClass, r)).Value).Released
+}
+
+// awaitsRelease reports whether an earlier home that is still live has yet to release a rule's keys.
+func (d *Decider) awaitsRelease(rule *topology.Home) bool {
+	for r := range d.Env.Map.LiveIn(d.Regions) {
+		if r != d.home && d.releasedBy(r) < rule.Since[r] {
+			return true
+		}
+	}
+	return false
 }
 
 // haltOf returns the loss that region r's part of the shard is known to wait on, or zero.

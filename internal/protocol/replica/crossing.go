@@ -107,7 +107,7 @@ func (s *decisions) tendCrossing(key []byte, wait *mvcc.Wait) bool {
 	home := s.env.Scopes.HomeOf(key, s.env.Map).Region
 	had, heard := s.stable, s.stable
 	switch {
-	case home == s.home && !s.decider.Halted():
+	case s.decider.MayMend(key):
 		s.decider.Crossed(key)
 		return s.stable < wait.Since+keepMending
 	case home != s.home && s.env.Map.Live(home):
