@@ -4,7 +4,6 @@ package conformance
 
 import (
 	"bytes"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,7 +55,12 @@ func (s *stage) keepLease() *keptLease {
 		}
 		return reply
 	}
-	l.cache = s.listen(&relay{server: s.cluster.Node("us-east-2").Addr, steady: true, meddle: keep})
+	// A client that has just found all its servers silent falls back at once, however patient it is.
+	// With so many addresses, every caller has a call on its way long before that.
+	r := &relay{server: s.cluster.Node("us-east-2").Addr, steady: true, hidden: s.hidden, meddle: keep}
+	for range 16 {
+		l.cache = append(l.cache, s.listen(r)...)
+	}
 	return l
 }
 
@@ -67,8 +71,7 @@ func (l *keptLease) load() {
 	}
 }
 
-// crowd makes one read in many sessions at once, which must share one load. But while others' calls
-// find the relay silent, a new one rightly falls back at once, however patient its client is.
+// crowd makes one read in many sessions at once, which must share one load.
 func (l *keptLease) crowd(result string, read step) {
 	const crowd = 20
 	l.want("nil", l.cache, l.get("warm-up"))
@@ -82,7 +85,7 @@ func (l *keptLease) crowd(result string, read step) {
 	}
 	callers.Wait()
 	_, fallbacks, _ := l.post("/run", []string{token.New}, l.encode(l.cache, step{Op: "fallbacks"}))
-	if loads := int(l.loads.Load()); loads > 1+testutil.Must(strconv.Atoi(fallbacks)) || loads > crowd/2 {
+	if loads := l.loads.Load(); loads != 1 || fallbacks != "0" {
 		l.Errorf("there were %d loads, and %s fallbacks", loads, fallbacks)
 	}
 }

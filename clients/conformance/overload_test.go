@@ -3,6 +3,7 @@
 package conformance
 
 import (
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -13,7 +14,7 @@ import (
 // One busy server fails no session, and a busy region is not asked again and again.
 func turnedAwayTwice(s *stage) {
 	var refusals atomic.Int64
-	cache, tries := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
+	cache, count := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
 		if words[0] == "WP.GET" && refusals.Add(-1) >= 0 {
 			return resp.AppendError(nil, "BUSY "+overload.Reason)
 		}
@@ -24,13 +25,45 @@ func turnedAwayTwice(s *stage) {
 	s.want("v", cache, s.get("k"))
 	const reads, plenty = 40, 1000
 	refusals.Store(plenty)
-	sent := 0
+	var retried int
+	var sent []int
 	for i := range reads {
 		key := strconv.Itoa(i)
 		s.want("!TURNEDAWAY", cache, s.get(key))
-		sent += tries("WP.GET", key)
+		tried := count("WP.GET", key)
+		retried, sent = retried+tried.onOneConnection, append(sent, tried.onAll)
 	}
-	if sent > reads*5/2 {
-		s.Errorf("%d reads were sent %d times, want twice each", reads, sent)
+	// One stall can add many copies to the read that it hits, so a few count as if each had one.
+	const stalls = 4
+	slices.Sort(sent)
+	total := 0
+	for i, times := range sent {
+		if total += times; i >= reads-stalls {
+			total -= max(times-3, 0)
+		}
+	}
+	if max(retried, total) > reads*5/2 {
+		s.Errorf("the reads were sent %v times, want twice each", sent)
+	}
+}
+
+// No stall gives every write a copy, so a client that sends them all again has retried.
+func finalRefusals(s *stage) {
+	for _, refusal := range []string{"OOM", "LOST", "BADTOKEN"} {
+		cache, count := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
+			if words[0] != "WP.SET" {
+				return pass()
+			}
+			return resp.AppendError(nil, refusal+" as the story has it")
+		})
+		var sent []int
+		for i := range 20 {
+			key := refusal + strconv.Itoa(i)
+			s.want("!"+refusal, cache, s.set(key, "v"))
+			sent = append(sent, count("WP.SET", key).onAll)
+		}
+		if slices.Min(sent) != 1 {
+			s.Errorf("writes that got %s were sent %v times", refusal, sent)
+		}
 	}
 }

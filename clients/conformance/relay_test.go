@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -32,6 +33,8 @@ type relay struct {
 	// A steady relay first sends each command, again for as long as the server gives TRYAGAIN. Its
 	// meddle only sees the reply, so that no connection waits for another's trip to the server.
 	steady bool
+	// hidden counts the refusals that it has kept from its client in that way.
+	hidden *atomic.Int64
 	// carried, if set, counts how often each connection has carried each command.
 	carried map[carriage]int
 }
@@ -108,6 +111,7 @@ func (r *relay) answer(conn net.Conn, words []string, pass func() []byte) []byte
 	if r.steady {
 		reply := pass()
 		for ; bytes.Contains(reply, []byte("-TRYAGAIN ")); reply = pass() {
+			r.hidden.Add(1)
 			time.Sleep(time.Millisecond)
 		}
 		pass = func() []byte { return reply }
@@ -120,19 +124,22 @@ func (r *relay) answer(conn net.Conn, words []string, pass func() []byte) []byte
 	return r.meddle(words, pass)
 }
 
-// counting is relayTo, and also tells how often the client has tried a command on a key. A stall of
-// the machine makes a client send copies, but on other connections, so those are left out.
-func (s *stage) counting(server string, meddle func(words []string, pass func() []byte) []byte) (cache []string, tries func(name, key string) int) {
+// tries is how often a client has sent one command. A stall of the machine makes it send copies,
+// but on other connections, so only the second count can be raised by that.
+type tries struct{ onOneConnection, onAll int }
+
+// counting is relayTo, and also tells how often the client has tried a command on a key.
+func (s *stage) counting(server string, meddle func(words []string, pass func() []byte) []byte) (cache []string, count func(name, key string) tries) {
 	r := &relay{server: server, meddle: meddle, carried: map[carriage]int{}}
-	return s.listen(r), func(name, key string) (most int) {
+	return s.listen(r), func(name, key string) (t tries) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for c, times := range r.carried {
 			if strings.HasPrefix(c.command, name+" "+s.key(key)+" ") {
-				most = max(most, times)
+				t = tries{max(t.onOneConnection, times), t.onAll + times}
 			}
 		}
-		return most
+		return t
 	}
 }
 

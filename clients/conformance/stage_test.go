@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -18,23 +19,35 @@ import (
 func TestEveryClientPassesEveryStory(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
 	second := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	refusedIn := map[string]int{}
 	for _, name := range slices.Sorted(maps.Keys(drivers)) {
 		t.Run(name, func(t *testing.T) {
 			driver := drivers[name](t)
 			east, west := cluster.Node("us-east-2").Addr, cluster.Node("us-west-2").Addr
+			hidden := new(atomic.Int64)
 			steady := func(server string) []string {
-				return (&stage{T: t}).listen(&relay{server: server, steady: true, meddle: passOn})
+				return (&stage{T: t}).listen(&relay{server: server, steady: true, hidden: hidden, meddle: passOn})
 			}
 			steadyEast, steadyWest := steady(east), steady(west)
 			for _, story := range stories {
 				t.Run(story.name, func(t *testing.T) {
 					story.tell(&stage{
 						T: t, cluster: cluster, second: second, driver: driver, token: "new",
-						east: []string{east}, west: []string{west}, steadyEast: steadyEast, steadyWest: steadyWest,
+						east: []string{east}, west: []string{west}, steadyEast: steadyEast, steadyWest: steadyWest, hidden: hidden,
 					})
+					if n := hidden.Swap(0); n > 0 {
+						t.Logf("steady relays hid %d refusals", n)
+						refusedIn[story.name]++
+					}
 				})
 			}
 		})
+	}
+	// A stall can cause a refusal, but not in the same story with every client.
+	for story, tellings := range refusedIn {
+		if tellings == len(drivers) {
+			t.Errorf("a sound server gave every client TRYAGAIN in %q", story)
+		}
 	}
 }
 
@@ -49,6 +62,7 @@ type stage struct {
 	token      string
 	// The rest is for stalls_test.go. Kind goes before the addresses of the story's clients.
 	kind, steadyEast, steadyWest []string
+	hidden                       *atomic.Int64
 }
 
 // key returns a key that no other story uses.

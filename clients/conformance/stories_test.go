@@ -102,6 +102,7 @@ var stories = []struct {
 	{"a new ID is dated after the pause before it", renewalAfterPauses},
 	{"a slow reading of the clock is not trusted", slowClock},
 	{"refusals are retried or reported", refusals},
+	{"a final refusal is not retried on another connection", finalRefusals},
 	{"an error denies a write only if no copy can have landed", refusalsAfterACopy},
 	{"a refused write waits for its other copy", refusalBesideACopy},
 	{"a write that may have landed before a suspension takes no new ID", unseenSuspension},
@@ -368,7 +369,7 @@ func refusals(s *stage) {
 	} {
 		replies, first := strings.Fields(c.replies), []string(nil)
 		final := len(replies) == 1
-		cache, tries := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
+		cache, count := s.counting(s.east[0], func(words []string, pass func() []byte) []byte {
 			if words[0] != "WP.SET" {
 				return pass()
 			}
@@ -387,8 +388,8 @@ func refusals(s *stage) {
 			return reply
 		})
 		s.want(c.want, cache, s.set("k", "v"))
-		if final && tries("WP.SET", "k") != 1 {
-			s.Errorf("a write that got %s was tried %d times", c.replies, tries("WP.SET", "k"))
+		if tried := count("WP.SET", "k").onOneConnection; final && tried != 1 {
+			s.Errorf("a write that got %s was tried %d times", c.replies, tried)
 		}
 	}
 }

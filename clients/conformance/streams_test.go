@@ -156,23 +156,20 @@ func streamedPage(s *stage) {
 	}
 }
 
-// Each sync is held for longer than a client waits for a silent cache. A stall can still make the
-// call fall back, so the story asks for one call that did not.
+// Each sync is held for longer than a client waits for a silent cache.
 func syncBeforeARow(s *stage) {
 	s.want("ok", s.east, s.set("k", "set"))
 	mark := string(resptest.Dial(s.T, s.east[0]).Do("WP.PIN", "new").Text)
 	marked := s.token + "." + mark
 	read := s.load("k", func() string { return "loaded" })
-	slow := s.relayWith(s.west[0], func(words []string) bool {
+	slow := s.relayWith(s.steadyWest[0], func(words []string) bool {
 		if words[0] == "WP.SYNC" {
 			time.Sleep(400 * time.Millisecond)
 		}
 		return true
 	})
-	testutil.Eventually(s.T, "a call outlasts its sync", func() bool {
-		_, got, _ := s.post("/run", []string{marked}, encode(slow, read))
-		return got == "set"
-	})
+	s.token = marked
+	s.want("set", slow, read)
 
 	s.token = "new." + mark // the stream's header left before the Set
 	s.want("!TRYAGAIN", s.refusing("TRYAGAIN", "WP.SYNC"), read)
