@@ -73,7 +73,6 @@ func TestNoSnapshotShowsPartOfAnAtomicWrite(t *testing.T) {
 // An atomic write that names a key of a group that is out is refused. Whichever of its
 // keys sorts first, those of other groups must stay readable and keep their values.
 func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
-	t.Parallel()
 	r := start(t, 1, 6)
 	const doomed = "m"
 	holders := r.holders()
@@ -105,7 +104,7 @@ func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
 	expect("while the group is out", writer)
 	// A new session is not owed the values at once, but may get nothing else than a miss.
 	for _, n := range others {
-		r.eventually(n.Name+" shows the values to a new session", func() bool {
+		r.seenInTime(n.Name+" shows the values to a new session", func() bool {
 			got := r.session(n).mustRead(keys...)
 			for i, value := range got {
 				if value != want[i] && value != history.Miss {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/process"
+
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
@@ -89,7 +91,8 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 
 // Sessions from the east read in the west, and retry at once. Local sessions have a connection of
 // their own, or share one with those. A machine's pace changes too much to compare their p99s
-// here, so internal/server does that in virtual time. See journal/a-ratio-of-two-tails.md.
+// here, so internal/server does that in virtual time, where work is free. This compares the work.
+// See journal/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 	const retriers, length = 8, 4 * time.Second
 	r := start(t, 2, 3)
@@ -100,7 +103,7 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 	defer cancel()
 
 	var crossing atomic.Pointer[string]
-	var refusals atomic.Int64
+	var calls, refusals atomic.Int64
 	traveller := r.session(east)
 	depart := func() {
 		traveller.write(history.Set, "fare")
@@ -118,6 +121,7 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 		wg.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 				replies, _ := pipeline(c, slices.Repeat([][]string{{"WP.GET", "fare", *crossing.Load()}}, 16))
+				calls.Add(int64(len(replies)))
 				for _, reply := range replies {
 					if reply.Kind == resp.Error {
 						refusals.Add(1)
@@ -135,6 +139,7 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 			for range 11 {
 				began := r.now()
 				replies, err := pipeline(c, append(ahead(), command))
+				calls.Add(int64(len(replies)))
 				reply := replies[len(replies)-1]
 				if outcome(reply, err) != "" {
 					t.Errorf("a local session got %q, %v", reply.Text, err)
@@ -154,19 +159,33 @@ func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 		}
 	}
 	own, shared := r.connect(west), r.connect(west)
-	both := func() {
+	both := func() (cpuEach time.Duration) {
+		calls.Store(0)
+		before := r.cpuOf(west)
 		var sessions sync.WaitGroup
 		sessions.Go(func() { local(own, func() [][]string { return nil }) })
 		local(shared, func() [][]string { return [][]string{{"WP.GET", "fare", *crossing.Load()}} })
 		sessions.Wait()
+		return (r.cpuOf(west) - before) / time.Duration(calls.Load())
 	}
-	both()
+	before := both()
 	r.fault("cut", "us-east")
-	both()
+	during := both()
 	cancel()
 	wg.Wait()
 	r.served(func(a attempt) bool { return a.node == west.Name })
+	t.Logf("a call cost the node %v of processor time before the cut, and %v in it", before, during)
+	if during > 2*before {
+		t.Error("that is over twice as much")
+	}
 	if refusals.Load() < 1000 {
 		t.Errorf("only %d crossing reads were refused", refusals.Load())
 	}
+}
+
+// cpuOf returns the processor time that a node has used.
+func (r *rig) cpuOf(n node) time.Duration {
+	times, err := (&process.Process{Pid: int32(n.PID)}).Times()
+	r.must(err)
+	return time.Duration((times.User + times.System) * float64(time.Second))
 }

@@ -49,17 +49,59 @@ func (r *rig) sendInAStall(n node, meanwhile func(), commands ...[]string) (repl
 	return replies
 }
 
+// trials runs the cases of a test of short stalls.
+type trials struct {
+	*rig
+	// spoiltAt is when the nodes started, or one last stood still for much longer than a short stall.
+	startedAt, spoiltAt time.Duration
+}
+
+// doubtsLast is longer than a node doubts the times of writes, after its start or a pause.
+const doubtsLast = 2 * time.Second
+
+func startTrials(t *testing.T) *trials {
+	r := start(t, 1, 3)
+	return &trials{r, r.now(), r.now()}
+}
+
+// try makes an attempt, which reports whether its steps came in time, and whether their replies were
+// right. A busy machine may make the stall a pause, which refuses. Only then is the attempt made again,
+// and for as long as the nodes are new, so that no case is judged only then.
+func (r *trials) try(what string, attempt func() (inTime, right bool)) {
+	r.t.Helper()
+	stoodStill := func() (sum time.Duration) {
+		for _, n := range r.file.Nodes {
+			sum += r.status(n).Stalled.Duration()
+		}
+		return sum
+	}
+	r.eventually(what, func() bool {
+		before, began := stoodStill(), r.now()
+		inTime, right := attempt()
+		if stoodStill()-before > shortStall*3/2 {
+			r.spoiltAt = r.now()
+		}
+		calm := began-r.spoiltAt >= doubtsLast && r.stalled(span{began - doubtsLast, r.now()}) == 0
+		if inTime && calm && !right {
+			r.t.Errorf("on a calm machine, it is not so that %s", what)
+		}
+		return inTime && (right || calm) && began-r.startedAt >= doubtsLast
+	})
+}
+
 // undated brings a session to the present, so that the writes behind it cannot be dated by their arrival.
 var undated = []string{"EXPIRE", "seat", "900"}
 
-// A busy machine may stretch the stall into a pause, which refuses both writes. So it is tried again.
 func TestAWriteThatIsRefusedAfterAStallSparesThoseBehindIt(t *testing.T) {
-	r := start(t, 1, 3)
+	r := startTrials(t)
 	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
-	r.eventually("only the overtaken write is refused", func() bool {
-		replies := r.sendInAStall(stalled, func() { r.insist(other, []string{"SET", "fare", "455"}) },
-			undated, []string{"SET", "fare", "399"}, []string{"GET", "seat"}, []string{"SET", "tax", "20"})
-		return strings.Contains(replies[1], "a key was written while this write waited") && replies[3] == "OK"
+	r.try("only the overtaken write is refused", func() (inTime, right bool) {
+		began := r.now()
+		replies := r.sendInAStall(stalled, func() {
+			r.insist(other, []string{"SET", "fare", "455"})
+			inTime = r.now()-began < shortStall
+		}, undated, []string{"SET", "fare", "399"}, []string{"GET", "seat"}, []string{"SET", "tax", "20"})
+		return inTime, strings.Contains(replies[1], "a key was written while this write waited") && replies[3] == "OK"
 	})
 }
 
@@ -88,7 +130,7 @@ func commandsOf(pipeline string) (commands [][]string) {
 }
 
 func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
-	r := start(t, 1, 3)
+	r := startTrials(t)
 	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
 	clock := r.connect(stalled)
 	for _, c := range []struct {
@@ -111,13 +153,13 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 		{sent: "EXPIRE seat 900;SET a 1 EX 900", later: "MULTI;PERSIST a;PERSIST b;EXEC", question: "TTL a", want: ":-1", mayBeRefused: true},
 		{sent: "EXPIRE b 900;MSET a 1 b 1", later: "EXPIREAT a 9000000000", question: "EXPIRETIME a", want: ":9000000000", mayBeRefused: true},
 	} {
-		// A try counts if the later write ended in the stall. A busy machine may make that a pause, which refuses.
-		r.eventually(c.sent+" loses to "+c.later, func() bool {
+		// A try counts if the later write ended in the stall.
+		r.try(c.sent+" loses to "+c.later, func() (inTime, right bool) {
 			r.insist(other, commandsOf("SET a 0 EX 5000;SET b 0 EX 5000")...)
 			if !r.clocksAgree(clock, other) {
-				return false
+				return false, false
 			}
-			inTime, began := false, r.now()
+			began := r.now()
 			replies := r.sendInAStall(stalled, func() {
 				later, err := pipeline(other, commandsOf(c.later))
 				r.must(err)
@@ -128,9 +170,9 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 			}
 			if inTime && c.knownRefusal && strings.Contains(strings.Join(replies, " "), "a key was written while this write waited") {
 				t.Logf("expected to fail, for a known issue: %q gave %q", c.sent, replies)
-				return true
+				return true, true
 			}
-			return inTime && (c.mayBeRefused || !anyRefused(replies))
+			return inTime, c.mayBeRefused || !anyRefused(replies)
 		})
 	}
 }
@@ -173,17 +215,16 @@ func TestAWriteInAStallBeatsThoseThatWereAcknowledgedBeforeIt(t *testing.T) {
 	}
 }
 
-// A busy machine may make the stall a pause, so it is tried again.
 func TestManyConnectionsWriteTheSameKeysInAStall(t *testing.T) {
-	r := start(t, 1, 3)
+	r := startTrials(t)
 	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
 	write := strings.Fields("MSET fare 399 hold 12A tax 20 zone 3")
 	var conns []*rawresp.Conn
 	for range 100 {
 		conns = append(conns, r.connect(stalled))
 	}
-	r.eventually("none is refused", func() bool {
-		began, inTime := r.now(), false
+	r.try("none is refused", func() (inTime, right bool) {
+		began := r.now()
 		replies := r.sendInAStall(stalled, func() {
 			for _, c := range conns {
 				r.must(c.Send(patience, write))
@@ -197,24 +238,27 @@ func TestManyConnectionsWriteTheSameKeysInAStall(t *testing.T) {
 			r.must(err)
 			replies = append(replies, string(reply.Text))
 		}
-		return inTime && !slices.ContainsFunc(replies, func(reply string) bool { return reply != "OK" })
+		return inTime, !slices.ContainsFunc(replies, func(reply string) bool { return reply != "OK" })
 	})
 }
 
 func TestWritesSideBySideKeepTheirOrderBehindAYield(t *testing.T) {
-	r := start(t, 1, 3)
+	r := startTrials(t)
 	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
-	r.eventually("only the overtaken write is refused", func() bool {
-		replies := r.sendInAStall(stalled, func() { r.insist(other, []string{"SET", "fare", "455"}) },
-			commandsOf("EXPIRE seat 900;SET fare 399;WP.ATOMIC new ID * SET a 1 SET b 1 SET c 1 SET d 1;WP.SET a 2 new ID *;SET b 2")...)
+	r.try("only the overtaken write is refused", func() (inTime, right bool) {
+		began := r.now()
+		replies := r.sendInAStall(stalled, func() {
+			r.insist(other, []string{"SET", "fare", "455"})
+			inTime = r.now()-began < shortStall
+		}, commandsOf("EXPIRE seat 900;SET fare 399;WP.ATOMIC new ID * SET a 1 SET b 1 SET c 1 SET d 1;WP.SET a 2 new ID *;SET b 2")...)
 		got, err := other.Do(patience, "MGET", "a", "b")
 		if err != nil || got.Err() != nil || !strings.Contains(replies[1], "a key was written") || anyRefused(replies[2:]) {
-			return false
+			return inTime, false
 		}
 		if resptest.Text(got) != "*[$2 $2]" {
 			t.Errorf("the keys hold %s", resptest.Text(got))
 		}
-		return true
+		return inTime, true
 	})
 }
 
