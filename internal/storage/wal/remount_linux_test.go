@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // volume is a file system in an image, perhaps with an overlay on it.
@@ -58,8 +61,31 @@ func (v *volume) mountTop() error {
 	return syscall.Mount("overlay", v.top, "overlay", 0, options[1:])
 }
 
+// rerunWithOwnMounts runs the test in a process with a mount namespace of its own, unless this is that process.
+// A namespace that another test makes meanwhile then gets no copy of its mounts.
+func rerunWithOwnMounts(t *testing.T) (reran bool) {
+	const variable = "WAL_TEST_OWN_MOUNTS"
+	if os.Getenv(variable) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env, child.SysProcAttr = append(os.Environ(), variable+"=1"), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	switch out, err := child.CombinedOutput(); {
+	case errors.Is(err, os.ErrPermission):
+		t.Skip("this needs root")
+	case err != nil:
+		t.Errorf("%v:\n%s", err, out)
+	case bytes.Contains(out, []byte("--- SKIP")):
+		t.Skipf("%s", out)
+	}
+	return true
+}
+
 // Nothing on the volume tells whether it lost unsynced batches as it went.
 func TestNoFileSystemIsBelievedAfterItWasMountedAgain(t *testing.T) {
+	if rerunWithOwnMounts(t) {
+		return
+	}
 	for name, mkfs := range map[string]string{"btrfs": "mkfs.btrfs", "overlay": "mkfs.ext4"} {
 		t.Run(name, func(t *testing.T) {
 			v := newVolume(t, mkfs, name == "overlay")
@@ -68,9 +94,9 @@ func TestNoFileSystemIsBelievedAfterItWasMountedAgain(t *testing.T) {
 			v.kill()
 			v.must(syscall.Unmount(v.top, 0))
 			v.must(syscall.Unmount(v.base, 0))
-			if loops, err := exec.CommandContext(t.Context(), "losetup", "-j", v.image).Output(); err != nil || len(loops) > 0 {
-				t.Skip("another mount namespace may have kept the file system")
-			}
+			testutil.Eventually(t, "the file system is gone", func() bool {
+				return len(testutil.Must(exec.CommandContext(t.Context(), "losetup", "-j", v.image).Output())) == 0
+			})
 			v.must(v.mountBase())
 			v.must(v.mountTop())
 			v.expect(Recovery{Problem: "was not closed"}, 4)
