@@ -176,16 +176,22 @@ func TestRandomCommandsOnOneKeyMatchValkeys(t *testing.T) {
 func TestRandomPipelinesMatchValkeys(t *testing.T) {
 	cluster, valkey, g := devtest.Start(t, devtest.Options{Nodes: 4, NoRace: true}), startValkey(t), newGenerator(2)
 	const wanted = 6000
-	compared := 0
+	compared, kept := 0, map[string]*resptest.Conn{}
 	for round := 0; compared < wanted; round++ {
 		if round == wanted/5 {
 			t.Fatalf("so many commands timed out that only %d were compared", compared)
 		}
-		waypoint, key := resptest.Dial(t, cluster.Node([]string{"us-east-1", "us-east-4"}[round/2%2]).Addr), strconv.Itoa(round)
+		node, key := []string{"us-east-1", "us-east-4"}[round/2%2], strconv.Itoa(round)
+		if kept[node] == nil {
+			kept[node] = resptest.Dial(t, cluster.Node(node).Addr)
+		}
 		story := slices.Insert(g.story(key), 0, []string{"HELLO", strconv.Itoa(2 + round%2)})
 		story = slices.Insert(story, 50, g.transaction(key)...)
-		ours, theirs := pipeline(t, waypoint, story), pipeline(t, valkey, story)
-		waypoint.Close()
+		ours, theirs := pipeline(t, kept[node], story), pipeline(t, valkey, story)
+		if slices.ContainsFunc(ours, func(reply resp.Value) bool { return timedOut.Match(reply.Text) }) {
+			kept[node].Close()
+			delete(kept, node)
+		}
 		// A command that has timed out may or may not have run, so it ends its story.
 		for i := 1; i < len(story) && !timedOut.Match(ours[i].Text); i++ {
 			if got, want := comparableText(story[i], ours[i]), comparableText(story[i], theirs[i]); got != want {

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
@@ -30,5 +31,19 @@ func TestAReplicaThatIsBehindShowsNoWriteThatItsOwnPastBeats(t *testing.T) {
 		}
 		w.runFor(second)
 		w.shows(w.get(behind, 0, newSession()), beats)
+	})
+}
+
+// The cut passes the group that is down, so the shard stays behind the horizon.
+func TestADeletedKeyIsReadWhileAnotherRegionsGroupIsDown(t *testing.T) {
+	direct(t, Chaos, []int{3, 6}, twoShards, func(w *world) {
+		entry, down := w.machines[0], w.regions[1][3:]
+		w.runFor(second)
+		stopAll(down)
+		defer startAll(down)
+		w.runFor(5 * second)
+		w.made(w.issue(gateway.Op{Kind: gateway.Del}, 1, entry, newSession(), nil))
+		w.runFor(second)
+		w.shows(w.get(entry, 1, newSession()), oracle.Miss)
 	})
 }

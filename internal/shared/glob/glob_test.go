@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"path"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 func TestPatternsMatchAsPathsDo(t *testing.T) {
@@ -24,6 +26,23 @@ func TestPatternsMatchAsPathsDo(t *testing.T) {
 		if want, _ := path.Match(pattern, key); matches([]byte(key)) != want {
 			t.Fatalf("%s on %s is not %v", pattern, key, want)
 		}
+	}
+}
+
+// This goes by the processor's time, which no stall adds to. The margin is for the race detector.
+func TestTheCostliestPatternTakesAboutItsWork(t *testing.T) {
+	const margin = 150
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return time.Duration(usage.Utime.Nano())
+	}
+	pattern, key := []byte("*"+strings.Repeat("?", 1000)+"b"), bytes.Repeat([]byte("a"), 1<<19)
+	before := used()
+	matches, _ := Compile(pattern)
+	found := matches(key)
+	if took, work := used()-before, time.Duration(Work(pattern, len(key))); found || took > margin*work {
+		t.Errorf("it gave %v after %v, and is charged %v", found, took, work)
 	}
 }
 

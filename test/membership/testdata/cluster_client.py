@@ -12,14 +12,21 @@ while len({nodes[0].name for nodes in client.nodes_manager.slots_cache.values()}
     client = redis.RedisCluster(host, int(port))
 
 
+unreached: list[str] = []
+
+
 def store(key: str) -> None:
-    """A node that stalls refuses plain writes."""
+    """A node that stalls refuses plain writes. But only a few calls may go to nodes that are gone."""
     for _ in range(600):
         try:
             client.set(key, key)
             return
         except redis.RedisError as error:
             print(key, repr(error), file=sys.stderr)
+            if isinstance(error, redis.ConnectionError):
+                unreached.append(key)
+            if len(unreached) > 10:
+                break
             time.sleep(0.1)
     sys.exit(1)
 
