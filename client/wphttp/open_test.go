@@ -37,10 +37,14 @@ func TestTokenStaysShortThoughACalleeDropsTheSender(t *testing.T) {
 	expectFailure(t, len(testutil.Must(client.SessionFrom(ctx)).Export()) > 171, "its response looks like a cache's copy")
 }
 
-func TestLargeResponseLeavesABrowserNoMark(t *testing.T) {
+func TestResponseInManyPartsLeavesABrowserNoMark(t *testing.T) {
 	newFares(t)
 	w := httptest.NewRecorder()
-	large := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 300<<10)) })
+	large := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for range 3 {
+			_, _ = w.Write(make([]byte, 200<<10))
+		}
+	})
 	wphttp.Handler(large, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	expectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
 }

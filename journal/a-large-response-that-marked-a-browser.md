@@ -1,0 +1,15 @@
+# A large response left a browser a stream's mark
+
+**Found by** an independent model testing the Go client.
+
+**How it showed.** After one response of 300 KiB, a browser's pages failed in an outage, where other browsers got the database's rows.
+
+**Cause.** Any response over 256 KiB was a stream. Its mark stays with the browser until that closes, and stands for writes that no database has.
+
+**Fix.** For a browser, a write or a file that completes the `Content-Length` is a whole response, as in Node.js and Python. With no length, the write that passes 256 KiB is held too, if it is at most 4 MiB, since it is often the last.
+
+**Cost.** Such a write is copied, and waits for the handler's next write, flush or return.
+
+**What is left.** A body with no length that comes in many parts is still a stream. Its cookie leaves before anything is known of the handler's later calls, and no later response can tell that the stream has ended. A cookie that lapses would drop the writes of a long download. `TestResponseInManyPartsLeavesABrowserNoMark` is expected to fail.
+
+**Test.** `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn`.
