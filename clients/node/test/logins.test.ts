@@ -62,17 +62,16 @@ test("a session that its handler saves lasts as long as the renewed cookie", asy
   assert.equal(await visit("/me"), "ada 12A");
 });
 
-for (const [streams, regenerates] of [[false, false], [false, true], [true, false]]) {
-  test(`a ${regenerates ? "new" : "used"} login whose maxAge is raised after its save lasts that long${streams ? ", in a stream" : ""}`, async (t) => {
+for (const [streams, isNew] of [[false, false], [false, true], [true, false]]) {
+  test(`a ${isNew ? "new" : "used"} login whose maxAge is raised after its save lasts that long${streams ? ", in a stream" : ""}`, async (t) => {
     const remember: Page = async (request, response) => {
-      if (regenerates) await call(request.session, "regenerate");
       Object.assign(request.session, { user: "ada", cart: "12A" });
       await call(request.session, "save");
       request.session.cookie.maxAge = 3 * HOUR;
       if (streams) response.write("remembered");
     };
     const { client, visit } = await site(t, {}, { "/remember": remember });
-    await visit("/login");
+    if (!isNew) await visit("/login");
     await visit("/remember");
     client.advance(2 * HOUR);
     assert.equal(await visit("/me"), "ada 12A");
