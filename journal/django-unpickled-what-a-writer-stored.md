@@ -14,7 +14,7 @@ A value is signed with HMAC-SHA256 under `SECRET_KEY`, together with its key, so
 | `get_or_set` deletes a bad value, and then fills | The delete could take a racing `set` with it. |
 | **A value begins with a name of its secret, which the fill gives as `PREFIX`** | Chosen. It replaces just the values of older releases and of other secrets. |
 
-The name and the signature are written as opcodes that push bytes and drop them. So the processes of 7bc46f7 still read new values during a rolling upgrade. Their own are misses to the new processes, unless `TRUST_UNSIGNED` is set. That reopened the gap, so it now takes only pickles of plain data: Python's own types, dates and decimals. Any other is a miss. `test_bare_pickle_runs_no_code_during_an_upgrade` shows it.
+The name and the signature are written as opcodes that push bytes and drop them. So the processes of 7bc46f7 still read new values during a rolling upgrade. Their own are misses to the new processes, unless `TRUST_UNSIGNED` is set. That reopened the gap, so it now takes only pickles of plain data: Python's own types, dates, decimals and UUIDs. Any other is a miss, but `add` does not replace it, since it may be an older process's lock. `test_bare_pickle_runs_no_code_during_an_upgrade` shows it.
 
 A writer can still delete a value, or put back one that the site once stored under that key. No signature can prevent that. A process that has just started knows only its secret and what the cache holds, and both are the same as when that value was the latest. A signed deadline would bound it, but `touch` would have to rewrite the value, and most values' TTLs are the very time in question. `test_writer_cannot_put_back_an_old_signed_value` is expected to fail. A forgery with the right name makes `get_or_set` compute its default at each call, until the key is set or deleted.
 

@@ -113,16 +113,11 @@ class Commands:
             await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
     async def do(
-        self,
-        key: str,
-        command: Sequence[Word],
-        write_id: MessageId | None = None,
-        quick: bool = False,
-        session: Session | None = None,
+        self, key: str, command: Sequence[Word], write_id: MessageId | None = None, quick: bool = False
     ) -> Any:
         own_id, write = _identified([], Write(), write_id)
         after = [*own_id, *command_words(command)]
-        return _unless_failed(*await self._call(["WP.DO", key_word(key)], after, write, quick, session))
+        return _unless_failed(*await self._call(["WP.DO", key_word(key)], after, write, quick))
 
     async def read(self, key: str, command: Sequence[Word]) -> Any:
         return _unless_failed(*await self._call(["WP.READ", key_word(key)], command_words(command)))

@@ -10,6 +10,7 @@ _PLAIN = {
     "collections": {"OrderedDict"},
     "datetime": {"date", "datetime", "time", "timedelta", "timezone"},
     "decimal": {"Decimal"},
+    "uuid": {"UUID"},  # its __setstate__ keeps a pickle from setting attributes of the class
 }
 
 

@@ -2,25 +2,22 @@
 
 import pickle
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache
 from itertools import islice
 from typing import Any, NoReturn
 
 from asgiref.sync import sync_to_async
 from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
 
-from .._io import finish
+from .._io import Word, finish
 from .._lease import in_thread
 from .._load import Declined
 from .._words import px_option, ttl_millis
 from ..client import Client
 from ..errors import WaypointError
-from ..session import Session
 from . import _signed, _unsigned
-from ._home import decide_soon
-from ._turn import Turn
 
 _KEYS_PER_READ = 4096
 
@@ -86,13 +83,12 @@ class WaypointCache(BaseCache):
     def get_or_set(self, key: str, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
         """As in Django, it gives any stored value and replaces none. A constant is stored by `add`.
 
-        A callable's result is stored by a safe fill, since it may be a row that is deleted meanwhile. Callers in
-        all regions take turns to fill, so the first result stays. `client.get_or_load` promises more of a database's
-        rows, by loading again over a value that may be older than one which the session was given. Only that falls
-        back when the cache is out of reach. This fails as `get` does, since a default cannot stand in for a value.
+        A callable's result is stored by a safe fill, since it may be a row that is deleted meanwhile. Racing
+        fills that differ leave a miss. `client.get_or_load` promises more of a database's rows, by loading again over a
+        value that may be older than one which the session was given. Only that falls back when the cache is out of
+        reach. This fails as `get` does, since a default cannot stand in for a value.
         """
         name, commands, prefix = self.make_key(key, version), self.client._commands, _signed.prefix()
-        turn = Turn(commands, name)
 
         def make() -> bytes:
             return pickle.dumps(default() if callable(default) else default)
@@ -103,11 +99,11 @@ class WaypointCache(BaseCache):
 
         async def load() -> bytes:
             check()  # the read-through's miss may have passed over a value that has come since
-            made = make()
-            if callable(default) and (earlier := turn.take()) and (pickled := self._pickle_in(name, earlier[0])):
-                Session.current().merge(earlier[1].export())
-                raise _Answered(pickled)
-            return _signed.sign(name, made).removeprefix(prefix)
+            return _signed.sign(name, make()).removeprefix(prefix)
+
+        def add_constant(quick: bool) -> None:
+            with suppress(WaypointError):  # the key's home is out of reach or full
+                raise _Answered(self._add(name, pickled := make(), ttl, quick) or pickled)
 
         ttl = self._ttl(timeout)
         if ttl is not None and ttl <= 0:
@@ -115,16 +111,13 @@ class WaypointCache(BaseCache):
         try:
             check()
             if not callable(default):
-                with suppress(WaypointError):  # the key's home is out of reach or full, and a fill may still be taken
-                    return pickle.loads(
-                        self._add(name, pickled := make(), ttl, partial(decide_soon, commands)) or pickled
-                    )
+                add_constant(quick=True)  # a fill may still be taken
             row = finish(commands.get_or_load(name, load, ttl, in_thread, prefix))
+            if not callable(default) and self._get_pickle(name) is None:  # it was not
+                add_constant(quick=False)
             pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
         except _Answered as answered:
             pickled = answered.data
-        finally:
-            turn.release()
         return pickle.loads(pickled)
 
     def delete(self, key: str, version: int | None = None) -> bool:
@@ -141,18 +134,19 @@ class WaypointCache(BaseCache):
         """Of callers in any regions, only one succeeds. A value that `get` would take for a miss is replaced."""
         name, ttl = self.make_key(key, version), self._ttl(timeout)
         if ttl is not None and ttl <= 0:
-            return self._pickle_in(name, self.client.do(name, "GET")) is None
-        return self._add(name, pickle.dumps(value), ttl, self.client.do) is None
+            return self._held_by(name, self.client.do(name, "GET")) is None
+        return self._add(name, pickle.dumps(value), ttl) is None
 
-    def _add(self, name: str, pickled: bytes, ttl: float | None, decide: Callable[..., Any]) -> bytes | None:
-        """Returns the pickle that was there instead, if any."""
+    def _add(self, name: str, pickled: bytes, ttl: float | None, quick: bool = False) -> bytes | None:
+        """Returns the pickle that was there instead, if any. It is empty if that may not be loaded."""
         signed, condition = _signed.sign(name, pickled), [b"NX"]
         for _ in self._attempts():
-            old = decide(name, "SET", signed, *condition, "GET", *px_option(ttl_millis(ttl)))
+            command: list[Word] = ["SET", signed, *condition, "GET", *px_option(ttl_millis(ttl))]
+            old = finish(self.client._commands.do(name, command, None, quick))
             needed = [b"NX"] if old is None else [b"IFEQ", old]
             if needed == condition:
                 return None
-            if (found := self._pickle_in(name, old)) is not None:
+            if (found := self._held_by(name, old)) is not None:
                 return found
             condition = needed
         raise _contended()
@@ -209,10 +203,17 @@ class WaypointCache(BaseCache):
     def _get_pickle(self, name: str) -> bytes | None:
         return self._pickle_in(name, self.client.get(name))
 
+    def _held_by(self, name: str, stored: bytes | None) -> bytes | None:
+        """An older process's lock is held, whatever its value."""
+        return self._pickle_in(name, stored) or (b"" if stored and self._is_bare(stored) else None)
+
+    def _is_bare(self, stored: bytes) -> bool:
+        return self._trust_unsigned and stored.startswith(pickle.PROTO)
+
     def _pickle_in(self, name: str, stored: bytes | None) -> bytes | None:
         if stored is None:
             return None
-        if self._trust_unsigned and stored.startswith(pickle.PROTO):
+        if self._is_bare(stored):
             return _unsigned.if_plain(stored)
         return _signed.verified(name, stored)
 
