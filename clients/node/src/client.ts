@@ -11,7 +11,7 @@ import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Reply } from "./resp.js";
 import { enableAmbient, notAmbient } from "./scope.js";
-import { type Argument, RETIME } from "./server.js";
+import type { Argument } from "./server.js";
 import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
@@ -278,14 +278,6 @@ export class Client extends Decisions {
   /** `compact` for a token that has come back, so that a bad branch is left for the next call to report. It leaves a browser one token. @internal */
   compactAfterCall(session: Session, quick = false): Promise<void> {
     return this.#merger.afterCall(session, quick ? this.#merger.patience(true) : this.#merger.patienceOfAHop(session));
-  }
-
-  /**
-   * Changes the TTL of the value that this region has, if any. It never applies to a newer value, and loses to a delete.
-   * Unlike `expire`, it needs no home, and is no part of the session's past. @internal
-   */
-  async retime(key: string, ttlMs: number): Promise<boolean> {
-    return (await this.#run(RETIME, [key, Math.ceil(checkedTtl(ttlMs))], this.#merger.patience(false))) === 1;
   }
 
   get #quick(): Cache {

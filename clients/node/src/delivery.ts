@@ -1,11 +1,11 @@
 import { type Clock, delayUntil, WriteId } from "./clock.js";
 import type { Attempt } from "./connection.js";
 import { COPY_PATIENCE_MS, deniesWrite, didNothing, inDoubt, WRITES } from "./doubt.js";
-import { hasCode, WaypointError } from "./errors.js";
+import { WaypointError } from "./errors.js";
 import { ASK_AGAIN_MS, type Ration, type Rations } from "./ration.js";
 import type { Argument, Reply } from "./resp.js";
 import type { Route } from "./route.js";
-import { RETIME, type Server } from "./server.js";
+import type { Server } from "./server.js";
 import { bytesOf, isLarge } from "./sizes.js";
 import type { Wait } from "./trace.js";
 import { withId } from "./words.js";
@@ -169,8 +169,6 @@ export class Delivery {
   /** Returns only if a retry may cure the failure. */
   #failed(attempt: Attempt, error: WaypointError, server: Server): void {
     this.#release(attempt);
-    // These are about a plain command's connection, or warn against sending it twice.
-    if (this.request.name === RETIME && hasCode(error, "TIMEOUT", "MASTERDOWN", "LOST")) error = new WaypointError("TRYAGAIN", error.message);
     this.stats.failures[error.code] = (this.stats.failures[error.code] ?? 0) + 1;
     this.#mayLand ||= attempt.connection.spoke && !didNothing(error);
     if (this.#id && error.code === "BADID") {

@@ -11,7 +11,6 @@ import { STANDBY_LAG_MS } from "./load.js";
 import { MAX_CLUSTERS, openHomes } from "./outlet.js";
 import type { Backend, Options } from "./region.js";
 import type { Argument, Reply } from "./resp.js";
-import { RETIME } from "./server.js";
 import { clusterOf, EVERYWHERE, isMark, NEW, seal, unseal } from "./token.js";
 
 /** Stands in for Lua. `call` runs a command on the script's key, which it omits. If that throws, the script's earlier writes stand. */
@@ -122,18 +121,10 @@ class Model implements Backend {
   /** Other fakes' parts of the token come back. */
   async run(name: string, args: Argument[]): Promise<unknown> {
     if (name === "WP.PIN") return this.#pin(String(args[0]), String(args[1]));
-    if (name === RETIME) return this.#retime(String(args[0]), Number(args[1]));
     const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !begins(body, this.#header));
     const withOthers = (token: unknown) => [token, ...others.map(seal)].join(".");
     const reply = this.#answerOnce(name, args);
     return Array.isArray(reply) ? [withOthers(reply[0]), ...reply.slice(1)] : withOthers(reply);
-  }
-
-  #retime(key: string, ttlMs: number): number {
-    const place = this.#newest(key, EVERY_WRITE);
-    if (!this.#value(place)) return 0;
-    this.writes[place]!.expires = this.elapsed + ttlMs;
-    return 1;
   }
 
   #answerOnce(name: string, args: Argument[]): unknown {

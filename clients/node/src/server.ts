@@ -24,14 +24,11 @@ export interface Credentials {
 
 const programsName = () => basename(process.argv[1] ?? process.argv0).replace(/[^!-~]/g, "_").slice(0, 1024) || "node";
 
-/** The one plain command with a key. Servers run such commands in order, so it has a connection of its own. It is safe to repeat. */
-export const RETIME = "PEXPIRE";
-
 /** One server. All calls share one connection to it, and another for bulk, each dialled when needed. */
 export class Server {
   readonly health = new Health();
   readonly #endpoint: Endpoint;
-  readonly #lanes = new Map<boolean | typeof RETIME, Connection>();
+  readonly #lanes = new Map<boolean, Connection>();
   #closed = false;
 
   /** @param tellsWaits Has the server report how long each command waited for its token. */
@@ -49,12 +46,11 @@ export class Server {
 
   /** Sends a command once, on a connection that is not silent. */
   send(words: readonly Argument[], bulk: boolean, wake: () => void): Attempt {
-    const lane = words[0] === RETIME ? RETIME : bulk;
-    let connection = this.#lanes.get(lane);
+    let connection = this.#lanes.get(bulk);
     if (!connection || connection.silent || connection.closed) {
       connection?.retire();
       this.health.dialled();
-      this.#lanes.set(lane, (connection = new Connection(this.#endpoint, lane !== false)));
+      this.#lanes.set(bulk, (connection = new Connection(this.#endpoint, bulk)));
     }
     const attempt = connection.send(words, wake);
     if (this.#closed) connection.retire();

@@ -1,5 +1,6 @@
 // A store for express-session whose calls are in the request's session, so that a login or a logout is known wherever the
 // user's next request lands. express-session tells a store nothing of the request, so each request gets a store of its own.
+import { randomUUID } from "node:crypto";
 import type { IncomingMessage } from "node:http";
 import type { Change } from "./client.js";
 import { WaypointError } from "./errors.js";
@@ -26,11 +27,14 @@ type Handler = (request: never, response: never, next: (error?: unknown) => void
 /**
  * A login creates a "live" key, whose value nothing writes again, and a logout deletes it. So no save from a request that
  * overlaps the logout, or from a region that is cut off, can undo it. A delete also beats a change of that key's TTL.
+ *
+ * A touch must not write the data again either, or it could undo a save. It writes a copy, which stands in once the data
+ * has expired. Each save has a name, which lasts as long as the login, and only a copy with that name counts.
  */
 function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, limitMs: number | undefined, rolling: boolean): object {
   const { cache } = request;
   const lifeMs = limitMs ?? DEFAULT_LIFE_MS;
-  const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`] as const;
+  const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`, `${prefix}{${id}}:save`, `${prefix}{${id}}:copy`] as const;
   const ttlOf = ({ cookie }: Data) => (typeof cookie.originalMaxAge === "number" ? cookie.originalMaxAge : lifeMs);
   /** The logins that this request has found, begun or ended, each with the TTL that its data had. */
   const met = new Map<string, number>();
@@ -44,10 +48,13 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       (error: Error) => (done ? process.nextTick(done, error) : process.emitWarning(error)),
     );
   };
-  const read = async (id: string): Promise<Data | null> => {
-    const [live, data] = await cache.mget(keysOf(id));
-    return live && data && JSON.parse(String(data));
+  const find = async (id: string): Promise<{ text?: string; name: string }> => {
+    const [live, data, saved, copy] = await cache.mget(keysOf(id));
+    const name = `${saved ?? ""} `;
+    const copied = String(copy).startsWith(name) ? String(copy).slice(name.length) : undefined;
+    return { text: live ? (data?.toString() ?? copied) : undefined, name };
   };
+  const read = async (id: string): Promise<Data | null> => JSON.parse((await find(id)).text ?? "null");
   /**
    * Stores what `merge` makes of the data that is there. A session that has ended since this request met it stays ended:
    * its user may have logged out with no cookie to tell of it.
@@ -60,11 +67,13 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       const stored = met.has(id) ? await read(id) : null;
       if (met.has(id) && !stored) return;
       // express-session gives the cookie its whole age again as the response leaves, which may be after this save.
-      const [[liveKey, key], ttlMs] = [keysOf(id), ttlOf(given)];
+      const [[liveKey, key, saveKey, copyKey], ttlMs] = [keysOf(id), ttlOf(given)];
       const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(merge(given, stored)), ttlMs } : { key, value: null }];
-      if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: limitMs ?? Math.max(ttlMs, lifeMs) });
+      const longest = limitMs ?? Math.max(ttlMs, lifeMs);
+      if (rolling) changes.push({ key: saveKey, value: randomUUID().slice(-12), ttlMs: longest }, { key: copyKey, value: null });
+      if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: longest });
       // This comes first, so that the next save tries again if it fails.
-      else if (!limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored)) && !(await cache.retime(liveKey, ttlMs))) await cache.expire(liveKey, ttlMs);
+      else if (!limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored))) await cache.expire(liveKey, ttlMs);
       await cache.atomic(changes);
       met.set(id, ttlMs);
     });
@@ -78,11 +87,14 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       return data;
     });
   const set = (id: string, data: Data, done?: Done) => save(id, data, done, (given) => given);
-  /** It writes no data unless the handler has changed the cookie's age, since that could undo an overlapping save. */
+  /** It is a save only if the handler has changed the cookie's age. */
   const touch = (id: string, data: Data, done?: Done) => {
     const [ttlMs, before] = [ttlOf(data), met.get(id) ?? NaN];
-    if (ttlMs > 0 && Math.abs(ttlMs - before) < SAME_AGE_MS) answer(done, async () => void (await cache.retime(keysOf(id)[1], ttlMs)));
-    else save(id, data, done, (given, stored) => ({ ...(stored ?? given), cookie: given.cookie }));
+    if (!(ttlMs > 0 && Math.abs(ttlMs - before) < SAME_AGE_MS)) return save(id, data, done, (given, stored) => ({ ...(stored ?? given), cookie: given.cookie }));
+    answer(done, async () => {
+      const { text, name } = await find(id);
+      if (text) await cache.set(keysOf(id)[3], name + text, { ttlMs });
+    });
   };
   const destroy = (id: string, done?: Done) => {
     const ids = unseen !== undefined && id === request.sessionID ? [id, unseen] : [id];

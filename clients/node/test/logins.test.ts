@@ -140,6 +140,18 @@ test("a touch undoes no save that it cannot see, and keeps the session alive", a
   assert.equal(await visit("/me"), "nobody");
 });
 
+test("a touch brings back no older data once a save that it missed has expired", async (t) => {
+  const { client, visit, jar } = await site(t, { rolling: true }, { "/leave": ({ session }) => ((session.cart = "12A"), delete session.user) });
+  await visit("/login");
+  const cutOff = new Map(jar);
+  await visit("/leave");
+  client.advance(0.5 * HOUR);
+  assert.equal(await visit("/me", cutOff), "ada");
+  client.settle();
+  client.advance(0.75 * HOUR);
+  assert.equal(await visit("/me"), "nobody");
+});
+
 test("a logout ends a session that its region does not see", async (t) => {
   const { client, visit, jar } = await site(t, {});
   await visit("/login");
