@@ -22,7 +22,6 @@ func init() {
 	addStory("a write beats the session's first call, which had no answer", unansweredFirstCall)
 	addStory("a stream's fallback that has no time comes again with each read", undatedFallback)
 	addStory("a fallback that has no time gets its cookie again", fallbackInACookie)
-	addStory("a callee's reply gives no time to its caller's fallback", fallbackBesideACall)
 	addStory("a missing stamp voids no later one", voidedStamps)
 }
 
@@ -87,21 +86,6 @@ func voidedStamps(s *stage) {
 		beside := func(stamp string) message { return message{map[string]string{spellings[0]: stamp, spellings[1]: void}} }
 		s.want("!BADID", s.east, beside(first).identify(0, s.set("k", "copied")))
 		s.want("ok fresh", s.east, beside(last).identify(0, s.set("k", "fresh")), s.get("k"))
-	}
-}
-
-// The callee's reply has the first fallback with a time. The same text may have come again meanwhile.
-func fallbackBesideACall(s *stage) {
-	node, key := resptest.Dial(s.T, s.east[0]), []byte(s.key("fare"))
-	callee := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(client.Header, string(node.Do("WP.MERGE", r.Header.Get(client.Header)).Text))
-		w.Header().Set("Waypoint-Sender", r.Header.Get("Waypoint-Sender"))
-		_, _ = io.WriteString(w, "seats")
-	}))
-	s.token = token.BypassOf(key)
-	s.want("seats", s.east, step{Op: "call", URL: callee})
-	if after := testutil.Must(token.Parse([]byte(s.token))); !after.Bypass.Covers(key) || after.Bypass.At != 0 {
-		s.Errorf("the session took the callee's time for its fallback: %+v", after.Bypass)
 	}
 }
 

@@ -52,6 +52,8 @@ interface Sent {
   demandsToken: boolean;
   /** Those of the session's tokens that the request had. */
   tokens: string[];
+  /** The session's count as it left. */
+  undatedArrivals: number;
   /** It is set if the request goes on after its header. */
   outlet?: Outlet;
   /** undici's, in HTTP/1. */
@@ -61,12 +63,12 @@ interface Sent {
 }
 
 /** A proxy may have no client to merge tokens, so without replacing them it would gain one with each response. */
-function receive({ session, sender, tokens, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
+function receive({ session, sender, tokens, undatedArrivals, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
   if (!isWhole(reply)) return; // whoever gets the response reports that
   const covered = valuesIn(fields, SENDER_HEADER).includes(sender) ? tokens : [];
-  // A fallback that has no time may have happened again since the request left, with the same text.
-  const undated = bypassedKeys(undatedBypasses(joined(session.tokens())));
+  // The reply does not cover a fallback that has come again since the request left, with the same text.
+  const undated = undatedArrivals !== session.undatedArrivals && bypassedKeys(undatedBypasses(joined(session.tokens())));
   session.advance(covered, joined(reply.split(".").filter((part) => !isRegionMark(part))));
   if (undated) addBypass(session, undated);
   session.follow(reply, isOpen, outlet);
@@ -102,7 +104,7 @@ function refreshed(request: object, fields: Field[], goesOn: boolean): Field[] |
   const given = copiesOf(HEADER, fields);
   const outlet = goesOn && given.some((value) => value !== withoutCopyMarks(value)) ? new Outlet(session) : undefined;
   const sender = `${nameOf(session)}+${++sentCount}`;
-  sent.set(request, { session, sender, demandsToken: name.endsWith(OWN_REQUEST), tokens: given.length > 0 ? session.tokens() : [], outlet });
+  sent.set(request, { session, sender, demandsToken: name.endsWith(OWN_REQUEST), tokens: given.length > 0 ? session.tokens() : [], undatedArrivals: session.undatedArrivals, outlet });
   if (given.length === 0) return undefined; // a proxy may keep the token from a third party
   const parts = new Set([session.export(), ...given.map(withoutCopyMarks), ...(outlet?.marks ?? [])].flatMap((value) => value.split(SEPARATOR)));
   parts.delete(NEW);

@@ -40,6 +40,8 @@ export class Session {
   marksForAll = 0;
   /** How often it has fallen back to the database. Its token shows only the first time for each key. @internal */
   bypasses = 0;
+  /** How often a fallback with no time has arrived, its own or another service's. Each may have the text of the last. @internal */
+  undatedArrivals = 0;
   /** The clients that it has used, the latest first. @internal */
   homes: readonly Home[] = [];
   /** Whether a call in the task has failed with LOST or BADTOKEN, here or in a service that it called. @internal */
@@ -105,6 +107,7 @@ export class Session {
       else if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
     }
     this.broken ||= parts.includes(BROKEN);
+    if (parts.some((part) => part.startsWith("d") && undatedBypasses(part).length > 0)) this.undatedArrivals++;
     return this;
   }
 
@@ -153,7 +156,7 @@ export class Session {
   marks(except?: object): ReadonlyMap<string, number> {
     for (const { marks, bypasses, peer } of this.#streams) {
       for (const mark of marks) this.#arrive(mark, peer);
-      for (const part of bypasses) this.#tokens.add(part);
+      for (const part of bypasses) this.merge(part);
     }
     this.#streams = this.#streams.filter(({ isOpen }) => isOpen());
     const last = new Map<string, number>();

@@ -57,9 +57,9 @@ const pastVarint = (bytes: Buffer, from: number) => bytes.findIndex((byte, i) =>
 export function undatedBypasses(text: string): string[] {
   return text.split(SEPARATOR).flatMap((part) => {
     if (BYPASS.test(part)) return [part];
-    const body = part.startsWith("d") ? unseal(part) : undefined;
+    const body = part.startsWith("d") ? Buffer.from(part, "base64url") : undefined;
     const ageAt = body ? pastVarint(body, HEADER_BYTES) : 0;
-    if (body?.[ageAt] !== 0) return [];
+    if (body?.[ageAt] !== 0 || !unseal(part)) return [];
     const others = body.subarray(HEADER_BYTES, ageAt).reduceRight((sum, byte) => (sum << 7n) | BigInt(byte & 0x7f), 0n);
     return [`db-${wrap(~others).toString(16).padStart(16, "0")}`];
   });

@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { WebSocket, WebSocketServer } from "ws";
 import { FakeClient, type Handle, HEADER, middleware, requestHeaders, Session } from "../src/index.js";
-import { service, signal } from "./serve.js";
+import { serve, service, signal } from "./serve.js";
 
 function open(t: TestContext): FakeClient {
   const client = new FakeClient();
@@ -117,3 +117,16 @@ test("a stream that is broken off in HTTP/1.0 does not end on a socket that cann
   assert.match(String(await once(caller, "data")), /begun$/);
   await once((caller.end(), socket), "close");
 });
+
+for (const again of [false, true]) {
+  test(`a callee's reply ${again ? "keeps a fallback that has come again" : "replaces the fallback that it was sent"}`, async (t) => {
+    const fallback = "db-0000000000000001";
+    const session = Session.import(fallback);
+    const callee = await serve(t, (request, response) => {
+      if (again) session.merge(fallback);
+      response.writeHead(200, { [HEADER]: "new", "waypoint-sender": request.headers["waypoint-sender"]! }).end();
+    });
+    await fetch(callee, { headers: requestHeaders(session) });
+    assert.equal(session.export(), again ? fallback : "new");
+  });
+}
