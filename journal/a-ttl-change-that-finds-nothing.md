@@ -27,7 +27,7 @@ Release 6069996's journals hold touches, and a replay brings the evicted values 
 
 ## A late extension stays a limit
 
-An extension is acknowledged in one region just before the deadline, and is still on its way when another region's reader finds the key expired. That region cannot tell this from a run with no extension. It can refuse every expired key until it has heard all regions, which fails reads throughout a partition. It can make its miss a delete, which destroys an acknowledged write and logs active users out. Or it can miss, and show the value once the extension arrives, exactly as for a `SET` from behind a partition. Only the last keeps the other promises. With no partition, such an extension is [no longer made](an-expiry-against-an-extension.md#the-fix).
+An extension is acknowledged in one region just before the deadline, and is still on its way when another region's reader finds the key expired. That region cannot tell this from a run with no extension. It can refuse every expired key until it has heard all regions, which fails reads throughout a partition. It can make its miss a delete, which destroys an acknowledged write and logs active users out. Or it can miss, and show the value once the extension arrives, exactly as for a `SET` from behind a partition. Only the last keeps the other promises.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # An expired key that an extension brings back
 
-**Found by** reading, and listed as a limit. An independent test of the known limits, by a model, showed it on real processes. It is [fixed for most cases with no fault](#the-fix), and cannot be in a partition.
+**Found by** reading, and listed as a limit. An independent test of the known limits, by a model, showed it on real processes. It is [fixed within a region](#the-fix). Between regions one try failed, and in a partition no fix exists.
 
 **How it shows.** A hold with a TTL of 2 s is extended in one region during a cut. A session in another region reads the hold, then a miss, and after healing the hold again.
 
@@ -64,11 +64,9 @@ Let writes take d to show in another region, and let an extension be sent e befo
 
 | who pays | within a region | between regions |
 | --- | --- | --- |
-| The read waits | Chosen: one local round trip, and only just after a deadline. | d reaches about 160 ms with the regional cut, which is past a read's 100 ms. Every reader of a hot key would stall at each expiry. |
+| The read waits | Chosen. Before it reports an expiry, a read waits until its region has closed the time 10 ms after the deadline, and looks again. So does a decision on a value that was not decided. | d reaches about 160 ms with the regional cut, which is past a read's 100 ms. Every reader of a hot key would stall at each expiry. Not built. |
 | The value outlives its TTL | A wrong answer. | The same. |
-| The extension fails | Chosen for the 20 ms that it may take to reach a peer. No read can know of it before that. | Chosen. |
-
-An extension could fail in three ways. An error would reach connect-redis's users as a 500. To end the value at once and answer 0 would cut a TTL short, and could undo another region's extension. So the call waits for the deadline and reads again. To its caller it was merely slow.
+| The extension fails | Not needed. | [Built, and taken out](#an-extension-that-waited-out-its-deadline). |
 
 ### The lead
 
@@ -76,13 +74,11 @@ A token needs a second time for the expiries that it has seen, and already had o
 
 **A wrong guess:** that any time under the watermark may be given to a token. Seed 53100173 lost power 3 ms after such a read, and the session got `LOST`, since no disk showed its time. The read now has the journal cover the deadline, as the horizon does. So the first read of a session in the 70 ms after an expiry goes by way of the replica.
 
-### Transactions
+### An extension that waited out its deadline
 
-A transaction cannot wait first and then read again: meanwhile more of its keys would reach their last moments. It leaves such keys out, writes the rest, and answers once they have expired.
+An extension could fail in three ways. An error would reach connect-redis's users as a 500, with no fault. To end the value at once and answer 0 would cut its TTL short, and a rival could take a hold early. So we had the call wait for the deadline and read again, if less time was left than the furthest region's lag. To its caller it was merely slow.
 
-### Figures
-
-Five values were extended at each distance from their deadlines, on dev clusters, while a session in each region read them every 2 ms. None came back, no read was refused, and the slowest took 22 ms.
+That closed the case. Five values were extended at each distance from their deadlines, on dev clusters, while a session in each region read them every 2 ms. None came back.
 
 | regions | answered 0 with so much left | extended with so much left |
 | --- | --- | --- |
@@ -90,20 +86,27 @@ Five values were extended at each distance from their deadlines, on dev clusters
 | 2 | 15, 100 and 125 ms | 150 and 200 ms |
 | 6 | 15, 150 and 200 ms | 250 and 300 ms |
 
+But an independent test of it, by a model, found three bugs that took no fault:
+
+- A pipeline of 300 `EXPIRE`s, of keys that ended 20 ms apart, extended none, though the last had 6 s left. Each wait brought the next key too near its deadline. We had foreseen that, and wrongly taken it for rare.
+- A transaction answered 0 for a key that a snapshot then showed beside its other writes. It had to write before it waited, for the same reason.
+- A call that had waited took a rival's new hold for a write over its live value, and answered 1.
+
+The last two could be mended. The first is what waiting costs, since a caller that waits falls behind. To excuse such a caller would let the value return again. Losing every key is worse than a miss that lasts one trip, so the rule was taken out.
+
 ### Cost
 
-A TTL loses its last moments for extending, and a shorter TTL cannot be extended at all. Such a call holds up its connection for as long. So a pipeline that extends keys in the order of their deadlines, and once falls that far behind, does not catch up.
+A read of a key in the 10 ms after its deadline waits for the rest of that time and one report, which takes up to 24 ms more on an idle group.
 
 ### What is left
 
 | case | why | expected failure |
 | --- | --- | --- |
-| The extension is held up by a partition, a pause, or a sudden queue on a link. | The proof above. A fault makes d longer than the node had measured. | `TestAKeyThatIsExtendedBehindACutStaysGone` |
-| A decision renews a hold in its last moments, and a session reads it outside the home. | One of the three must pay. A holder would lose a hold that it had renewed in time, and a rate limiter with a short window would stall. That seemed worse than a miss which grants nobody the hold, so it was not built. In the home, reads wait 10 ms for such a result. | `TestAHoldThatIsRenewedLateNeverExpiresAndReturnsElsewhere` |
-| One region cuts a TTL to under a round trip, while another extends it. | The extension is judged by the deadline that it found. The short TTL could be given an ID that leads, but that would lengthen its session's next TTLs, and delay its decisions. Not built. | `TestAKeyWhoseTTLIsCutShortInOneRegionAndExtendedInAnotherStaysGone` |
+| The extension is held up by a partition, a pause, or a queue of over 10 ms. | The proof above. | `TestAKeyThatIsExtendedBehindACutStaysGone` |
+| With no fault, it is made less than a trip before the deadline, and a session reads the key in another region. That deadline may be a concurrent change's. | Somebody must pay the delay, and each way is worse than the bug. | `TestAValueThatIsExtendedLateNeverExpiresAndReturnsElsewhere`, `TestAHoldThatIsRenewedLateNeverExpiresAndReturnsElsewhere` |
 
 A listing leaves out an expired key by the clock alone, and moves no token.
 
 ### Tests
 
-`sim/expiry_test.go` and `TestAnExtensionInAValuesLastMomentsAnswersOnceTheValueIsGone`. Some of them fail with each rule taken out: the last moments, the read's wait, the deadline in the cut, its cover in the journal, and leaving out the token's lead.
+`sim/expiry_test.go`. Some of its stories fail with each rule taken out: the read's wait, the deadline in the cut, its cover in the journal, and leaving out the token's lead.

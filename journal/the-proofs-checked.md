@@ -4,7 +4,7 @@ Several limits rest on an argument that no fix exists. A model that had written 
 
 | limit and its proof | covers | does not cover |
 | --- | --- | --- |
-| [An extension brings an expired key back](an-expiry-against-an-extension.md) | Any partition or pause: service, TTLs and acknowledged writes cannot all be kept. | Runs with no fault. Those are [now fixed](an-expiry-against-an-extension.md#the-fix), but for two cases. |
+| [An extension brings an expired key back](an-expiry-against-an-extension.md) | Any partition or pause: service, TTLs and acknowledged writes cannot all be kept. | Runs with no fault. Those are [now fixed](an-expiry-against-an-extension.md#the-fix) within a region. Between regions, a fix was built and did more harm than the bug. |
 | [Replicas differ on a row that two regions loaded](a-ttl-change-beside-a-fill.md#a-row-that-nobody-has) | The miss, when no machine has the row. | The difference. The proof compares two histories, which need not agree. In one history, a replica that shows the row has it. The replica that misses could log a delete, so a fix exists. It was not built: it takes two fills, a third write and an extension behind one cut, and the next load ends it. `TestATwinStaysAMissOnceNoRecordHasItsRowAndIsThenLoadedAgain` has it as an expected failure. |
 | [A plain write that got no answer lands late](a-plain-write-behind-slow-reads.md#no-complete-fix-exists) | Delays before the node, and a client's resend. Only a refusal is right in both twins. | Waits that the node can see. Those in its stalls are [dated by arrival](dated-by-arrival.md). One of under 100 ms behind the connection's own reads is still not judged, and harms only a client that gives up sooner. |
 | [A late `Set` of an old row stays](values-and-hints.md) | Loads: an old row and a new value are the same command. | `Invalidate`, which a lasting record for each group could make drop a `Set`. But the manual promises that it replaces none. |

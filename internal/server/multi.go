@@ -244,24 +244,19 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	var ending [][]byte
-	var end stamp.Time
-	err := c.withOutlines(keys, func(r *request) error {
-		found := r.Results
+	return c.withOutlines(keys, func(found []gateway.Result) error {
 		if found[0].Found && found[0].Type != table.String {
 			return errRetimesDecided
-		}
-		for i, key := range keys {
-			life := lives[string(key)]
-			if found[i].Type == table.String && r.TooLate(i, life.TTL, life.Deadline) {
-				ending, end, found[i] = append(ending, key), max(end, found[i].Expires), gateway.Result{}
-			} else if change, changes := found[i].Retimed(key, life.TTL, life.Deadline); changes {
-				plan.changes = append(plan.changes, change)
-			}
 		}
 		for _, i := range plan.expiries {
 			if at, lone := slices.BinarySearchFunc(keys, queue[i].changes[0].Key, bytes.Compare); lone {
 				plan.pretend(i, &queue[i], &found[at])
+			}
+		}
+		for i, key := range keys {
+			life := lives[string(key)]
+			if change, changes := found[i].Retimed(key, life.TTL, life.Deadline); changes {
+				plan.changes = append(plan.changes, change)
 			}
 		}
 		if len(wire.EncodeChanges(plan.changes)) > keyspace.MaxValueBytes {
@@ -269,18 +264,10 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 		}
 		return plan.write(c)
 	})
-	if err != nil || len(ending) == 0 {
-		return err
-	}
-	// The reply says that those keys were gone. The wait comes last, or more would reach their last moments.
-	r := plain(gateway.Get, ending...)
-	r.MaxValue, r.Outlasts = 1, end
-	_ = c.run(func(*request) {}, r) // the transaction has been made, whatever becomes of the read
-	return nil
 }
 
 // withOutlines calls then with all that an atomic write needs to change the keys' TTLs.
-func (c *plainSession) withOutlines(keys [][]byte, then func(*request) error) error {
+func (c *plainSession) withOutlines(keys [][]byte, then func([]gateway.Result) error) error {
 	r := plain(gateway.Get, keys...)
 	r.Outlines = true
 	if err := c.step(r); err != nil {
@@ -301,7 +288,7 @@ func (c *plainSession) withOutlines(keys [][]byte, then func(*request) error) er
 		}
 	}
 	defer r.free()
-	return then(r)
+	return then(r.Results)
 }
 
 func (c *plainSession) answerWrite(q *queued, count int64, err error) {

@@ -23,7 +23,7 @@ func (c *client) retimeAtomically(key int, deadline stamp.Time) {
 			return
 		}
 		change, changes := read.op.Results[0].Retimed(slices.Clone(w.keys[key].name), 0, deadline)
-		if !changes || read.op.TooLate(0, 0, deadline) {
+		if !changes {
 			adopt(read)
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -84,33 +85,46 @@ func (w *world) expireSeat(m *machine) bool {
 
 func (w *world) expireSeatAtomically(m *machine) bool {
 	read := w.insist(m, gateway.Op{Plain: true, Outlines: true, Keys: [][]byte{seat}})
-	if read.TooLate(0, hour, 0) {
-		return w.insist(m, gateway.Op{Plain: true, Keys: [][]byte{seat}, Outlasts: read.Results[0].Expires}).Results[0].Found
-	}
 	change, changes := read.Results[0].Retimed(seat, hour, 0)
 	return changes && w.insist(m, gateway.Op{Kind: gateway.Atomic, Plain: true, Token: read.Token, Changes: []gateway.Change{change}}).Err == nil
 }
 
-func TestAValueThatIsExtendedLateNeverExpiresAndReturns(t *testing.T) {
-	for name, c := range map[string]struct {
-		nodes []int
-		lefts []stamp.Time // the last is time enough
-	}{
-		"one region":  {[]int{3}, []stamp.Time{ms, 3 * ms, 23 * ms, 50 * ms}},
-		"two regions": {[]int{3, 3}, []stamp.Time{15 * ms, 100 * ms, 160 * ms, 300 * ms}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, c.nodes, farApart, func(w *world) {
-				for _, extend := range []func(*machine) bool{w.expireSeat, w.expireSeatAtomically} {
-					for i, left := range c.lefts {
-						if !w.extendSeat(left, extend) && i == len(c.lefts)-1 {
-							w.failf("a value with %d µs left was not extended", left)
-						}
-					}
+func TestAValueThatIsExtendedLateNeverExpiresAndReturnsInItsRegion(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		for _, extend := range []func(*machine) bool{w.expireSeat, w.expireSeatAtomically} {
+			for _, left := range []stamp.Time{ms / 2, ms, 3 * ms / 2, 3 * ms} {
+				if !w.extendSeat(left, extend) && left >= 3*ms {
+					w.failf("a value with %d µs left was not extended", left)
 				}
+			}
+		}
+	})
+}
+
+func TestAValueThatIsExtendedLateNeverExpiresAndReturnsElsewhere(t *testing.T) {
+	expectFailure(t, "an expired key comes back", "came back", Chaos, []int{3, 3}, farApart, func(w *world) {
+		w.extendSeat(15*ms, w.expireSeat)
+	})
+}
+
+// A rival that takes the key at its deadline must not succeed too.
+func TestAKeyThatIsExtendedLateIsGrantedToNoRival(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		for left := ms / 2; left < 3*ms; left += ms / 4 {
+			m, set := w.machines[0], w.seatOp(gateway.Set, []byte("ada"))
+			set.TTL = 100 * ms
+			deadline, granted := w.now+set.TTL, false
+			w.insist(m, set)
+			w.runFor(deadline - left - w.now)
+			w.sendErrand(&errand{what: "rival", op: w.seatDecision("SET", "bob", "NX"), judge: func(*gateway.Op) {}}, w.machines[1], left-ms/2, func(op *gateway.Op) {
+				granted = op.Err == nil && string(keycmd.Reply(op.Results[0].Value).Value().Text) == "OK"
 			})
-		})
-	}
+			found := w.insist(m, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: hour}).Results[0]
+			if w.runFor(100 * ms); granted && string(found.Value) == "ada" {
+				w.failf("with %d µs left, the key was extended, and granted again", left)
+			}
+		}
+	})
 }
 
 // renewHold has the home renew a hold when it has some time left, while sessions watch in some regions.
@@ -138,21 +152,6 @@ func TestAHoldThatIsRenewedLateNeverExpiresAndReturnsInItsHome(t *testing.T) {
 func TestAHoldThatIsRenewedLateNeverExpiresAndReturnsElsewhere(t *testing.T) {
 	expectFailure(t, "an expired hold comes back", "came back", Chaos, []int{3, 3}, farApart, func(w *world) {
 		w.renewHold(15*ms, w.regions[1:])
-	})
-}
-
-// The later change is judged by the deadline that it found, which was far off.
-func TestAKeyWhoseTTLIsCutShortInOneRegionAndExtendedInAnotherStaysGone(t *testing.T) {
-	expectFailure(t, "an expired key comes back", "came back", Chaos, []int{3, 3}, farApart, func(w *world) {
-		near, far := w.regions[0][0], w.regions[1][0]
-		w.insist(near, w.seatOp(gateway.Set, []byte("ada")))
-		w.runFor(second)
-		w.watchSeat(near, gateway.Op{Keys: [][]byte{seat}}, w.now+second)
-		w.runFor(10 * ms)
-		w.insist(near, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 20 * ms})
-		w.runFor(10 * ms)
-		w.expireSeat(far)
-		w.runFor(second)
 	})
 }
 

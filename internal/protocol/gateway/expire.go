@@ -18,8 +18,6 @@ const longAgo stamp.Time = 1
 type retiming struct {
 	id     stamp.Version
 	target Result
-	// ends is the target's deadline as it was last read.
-	ends stamp.Time
 }
 
 type expire struct {
@@ -34,9 +32,6 @@ func (c *expire) check(g *Gateway) error {
 }
 
 func (c *expire) admit(g *Gateway) (final bool, err error) {
-	if err := g.awaitEnd(c.Op); err != nil {
-		return false, err
-	}
 	return g.admitWrite(&c.write, ifLarge(c.Transfer))
 }
 
@@ -92,7 +87,7 @@ func (c *expire) retake(g *Gateway) {
 // aim fixes the change's target and its ID, and sends it.
 func (c *expire) aim(g *Gateway) {
 	if g.fixVersion(&c.write) {
-		c.retiming = &retiming{id: c.version, target: c.Results[0], ends: c.Results[0].Expires}
+		c.retiming = &retiming{id: c.version, target: c.Results[0]}
 		c.send(g)
 	}
 }
@@ -114,7 +109,7 @@ func (c *expire) found(g *Gateway) {
 		}
 		c.aim(g)
 	case found.Version == c.retiming.target.Version, found.outline != nil && mvcc.IsTwin(found.outline, c.retiming.target.Version):
-		c.retiming.target.Version, c.retiming.ends = found.Version, found.Expires
+		c.retiming.target.Version = found.Version
 		*found = c.retiming.target
 		c.prepareToWrite()
 		c.send(g)
@@ -122,28 +117,26 @@ func (c *expire) found(g *Gateway) {
 		// A decision has kept the target's deadline, so the change cannot count as made before it.
 		c.request.Write.Retiming, c.deadline = stamp.Version{}, max(c.deadline, g.env.Mono+2*g.writeWait(c.Op))
 		c.decideInstead(g)
-	case c.Outlasts != 0 && !c.sentWrite && found.follows(c.Outlasts):
-		*found = Result{} // its target had expired in between
-		c.answer(g)
 	default: // it counts as made just before the write that has replaced its target
 		*found = c.retiming.target
 		c.answer(g)
 	}
 }
 
-// follows reports whether a value came after the one before it had expired at a deadline. A fill always follows a miss.
-func (r *Result) follows(deadline stamp.Time) bool {
-	return r.made().Time >= deadline || r.outline != nil && r.outline.Flags&mvcc.Filled != 0
-}
-
-// again holds an Expire, to begin again at the next tick. It lacks room, or waits for its value's
-// end, or else a replica lacks the value which was read, as that may still be in a commit record.
+// again holds an Expire, to begin again at the next tick. It lacks room, or else a
+// replica lacks the value which was read, as that may still be in a commit record.
 func (c *expire) again(why error) {
 	c.Token.Saw(&c.past, c.now)
 	c.beginAgain(why)
 }
 
 func (c *expire) send(g *Gateway) {
+	if !g.admitLarge(c.Op, ifLarge(c.Transfer)) {
+		c.unapplied = nil
+		c.again(errLargeWrites)
+		return
+	}
+	c.applyFound(g)
 	id, expires := c.retiming.id, c.Deadline
 	if c.TTL != 0 {
 		expires = id.Time + c.TTL
@@ -151,17 +144,6 @@ func (c *expire) send(g *Gateway) {
 	if expires != 0 && expires <= id.Time {
 		expires = longAgo
 	}
-	if ends := c.retiming.ends; !c.sentWrite && extends(expires, ends) && g.inLastMoments(c.Op, ends) {
-		c.unapplied, c.Outlasts = nil, ends
-		c.again(errLastMoments)
-		return
-	}
-	if !g.admitLarge(c.Op, ifLarge(c.Transfer)) {
-		c.unapplied = nil
-		c.again(errLargeWrites)
-		return
-	}
-	c.applyFound(g)
 	c.request.Write.Step, c.request.Write.Retiming = wire.RetimeStep, id
 	c.request.Write.Record = mvcc.Record{Version: c.retiming.target.Version, Expires: expires}
 	if !c.retiming.target.Found {

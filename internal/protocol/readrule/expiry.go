@@ -14,18 +14,20 @@ import (
 // which follows versions and so may lead every clock. So a session that sees an expiry takes the
 // deadline into its cut, and no slower node shows it the value.
 //
-// Before that, the read makes sure that its region has not extended the value in time. For other
-// regions, and for an extension that is still on its way to a peer, see gateway/lastmoments.go.
+// Before that, the read makes sure that its region has not extended the value in time. It cannot
+// wait for other regions; see journal/an-expiry-against-an-extension.md.
 
-// toPublish is ample for a decision's result to be logged, from the time at which it was decided.
-const toPublish = 10 * stamp.Millisecond
+// toExtend is ample for an extension to reach two replicas, from when it found its value.
+const toExtend = 10 * stamp.Millisecond
 
 // showEnd adds to the reply what follows from showing that the key which was last found has no value.
 func (rd *Reading) showEnd(hash uint64, key []byte) {
 	r, reply, home := &rd.key.Record, &rd.Reply, rd.st.Home
 	ended := min(r.Expires, rd.Now)
 	reply.Now = max(reply.Now, ended)
-	if ended == 0 || rd.req.Verb == wire.Peek || keyspace.Reserved(key) {
+	// A fresh look at several keys only prepares a write or a snapshot. It could wait for one expiry after another.
+	prepares := rd.req.Verb == wire.Peek || rd.View.Fresh && len(rd.req.Keys) > 1
+	if ended == 0 || prepares || keyspace.Reserved(key) {
 		return
 	}
 	expired := r.Flags&mvcc.Dead == 0 && ended == r.Expires
@@ -51,8 +53,8 @@ func (rd *Reading) forDecider() bool { return len(rd.req.Keys) == 0 }
 // hide an extension that this region made before the deadline.
 func (rd *Reading) awaitsExtension(hash uint64, key []byte, deadline stamp.Time) bool {
 	home, k, loggedBy := rd.st.Home, &rd.key, deadline
-	if mvcc.Decided(&k.Record) && !rd.forDecider() {
-		loggedBy += toPublish
+	if !mvcc.Decided(&k.Record) || !rd.forDecider() {
+		loggedBy += toExtend
 	}
 	if loggedBy > rd.st.Watermark[home] {
 		rd.Need.Raise(home, loggedBy)
