@@ -447,18 +447,23 @@ def test_logout_ends_a_session_that_it_does_not_see_whatever_the_clocks_say(
     assert SessionStore(key).load() == {}
 
 
-def test_constant_waits_for_its_home_only_if_no_fill_can_store_it(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("fills", [True, False])
+def test_constant_waits_for_its_home_only_if_no_fill_can_store_it(
+    fills: bool, fake: Fake, monkeypatch: pytest.MonkeyPatch
+) -> None:
     async def slow(key: str, command: Any, write_id: None, quick: bool = False) -> Any:
         if quick:
             raise WaypointError("TRYAGAIN", "the home is slow")
         waited.append(key)
         return await do(key, command, write_id)
 
-    assert cache.add("seats", 1) and cache.touch("seats", 0)
-    do, waited = cache.client._commands.do, list[str]()
-    monkeypatch.setattr(cache.client._commands, "do", slow)
-    assert cache.get_or_set("theme", "light") == cache.get("theme") == "light" and not waited
-    assert cache.get_or_set("seats", 5) == cache.get("seats") == 5
+    do, waited = fake.client._commands.do, list[str]()
+    monkeypatch.setattr(fake.client._commands, "do", slow)
+    if not fills:  # as after a counter has ended
+        monkeypatch.setattr(fake._model, "_fill", lambda *_: 0)
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}), Session():
+        assert caches["default"].get_or_set("seats", 5) == caches["default"].get("seats") == 5
+    assert len(waited) == (not fills)
 
 
 @pytest.mark.xfail(raises=ValueError, reason="a key takes no fill for a minute after a decided value has ended")
