@@ -8,6 +8,6 @@
 
 **Fix.** Any read that fetches large values takes a turn. The node then took 105 MiB. At most four such reads now run at once, as for strings.
 
-**What is left.** No room is reserved for a decision's reply, or for one that repeats a field many times. The first has been made before its size is known, and the second is built in four places, two of them under locks. Neither was tried. `test/known/scripts/replies_pass_the_memory_bound.py` shows both.
+**What was left.** No room was reserved for a decision's reply, or for one that repeats a field many times. That [came later](room-for-every-reply.md).
 
 **Test.** `TestALargeCollectionIsFetchedInTurn`.

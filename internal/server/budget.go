@@ -142,8 +142,18 @@ func (c *pipeline) backedUp() bool {
 		queued := c.sock.Queued()
 		c.countUnread(queued * bit(queued > smallBytes))
 		if queued == c.sock.Queued() { // or a newer figure may just have been overwritten
-			all := &c.server.unread
-			return queued > maxUnreadBytes || queued > smallBytes && all.Load() > all.limit
+			return queued > maxUnreadBytes || queued > smallBytes && c.server.unread.short()
 		}
 	}
+}
+
+// short reports whether unread replies have used up their budget. What is brought without a reservation then stays small.
+func (r *replies) short() bool { return r.Load() > r.limit }
+
+// windowBytes is what one connection's unfinished commands may bring.
+func (s *Server) windowBytes() int {
+	if s.unread.short() {
+		return smallBytes
+	}
+	return windowBytes
 }

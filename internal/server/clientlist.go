@@ -40,7 +40,16 @@ func (c *conn) appendListing(dst []byte) []byte {
 		c.id, c.addr, c.listed.localAddr, who.name, (now-c.listed.opened)/time.Second, idle/time.Second, c.unread.Load(), user, who.version, c.commands.Load())
 }
 
-func (c *conn) clientList() {
+func (c *conn) clientList() error {
+	bytes := 0
+	c.server.each(func(other *conn) { bytes += listingBytes + len(other.listed.identity.Load().name) })
+	return c.inRoomFor(bytes, c.appendClients)
+}
+
+// listingBytes is about a connection's line, without its name.
+const listingBytes = 192
+
+func (c *conn) appendClients() {
 	var all []*conn
 	c.server.each(func(other *conn) { all = append(all, other) })
 	slices.SortFunc(all, func(a, b *conn) int { return cmp.Compare(a.id, b.id) })

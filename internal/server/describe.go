@@ -18,10 +18,13 @@ func (c *conn) command(args [][]byte) error {
 			c.describe(name)
 		}
 	case is(args[1], "INFO"):
-		c.out = resp.AppendArray(c.out, len(args)-2)
-		for _, name := range args[2:] {
-			c.describe(strings.ToLower(string(name)))
-		}
+		const mostEach = 128
+		return c.inRoomFor(mostEach*len(args), func() {
+			c.out = resp.AppendArray(c.out, len(args)-2)
+			for _, name := range args[2:] {
+				c.describe(strings.ToLower(string(name)))
+			}
+		})
 	case is(args[1], "COUNT"):
 		c.out = resp.AppendInt(c.out, int64(len(commands)))
 	case is(args[1], "LIST") && len(args) == 2:
@@ -76,6 +79,9 @@ func (c *conn) commandKeys(args [][]byte) error {
 	case !cmd.takes(len(args)) || len(args) < 2:
 		return errors.New("ERR Invalid number of arguments specified for command")
 	}
-	c.out = resp.AppendCommand(c.out, cmd.keys(args)...)
-	return nil
+	keys, bytes := cmd.keys(args), 0
+	for _, key := range keys {
+		bytes += len(key) + framingBytes
+	}
+	return c.inRoomFor(bytes, func() { c.out = resp.AppendCommand(c.out, keys...) })
 }

@@ -20,6 +20,7 @@
 //	to the host and back     backend, request, form, submit, deliver; timing counts them
 //	who may do what          access, scopes
 //	arguments and errors     args, refusals, failures, cutoff, drained
-//	limits and overload      budget, input, large, overload, watch, workspace, maxclients, turns, vain, tunables
+//	limits and overload      budget, input, overload, watch, workspace, maxclients, turns, vain, crowdline, tunables
+//	room for what is large   large, largecommands, outcomes, decidedroom
 //	writes without an ID     arrival, resend, resentpipeline, resentread, writeorder
 package server

@@ -20,7 +20,8 @@ const (
 	asMGet    style = iota // a string, and nil for any other type
 	asGet                  // a string, and WRONGTYPE for any other type
 	asStored               // the bytes of any type
-	asOutcome              // what a command makes of the value
+	asOutcome              // what a command makes of the value; see outcomes.go
+	asReady                // the Result is that reply
 	asDecided              // the Result is a decision's reply
 )
 
@@ -39,8 +40,8 @@ func (f form) append(dst []byte, v resp.Version, r *gateway.Result) []byte {
 		return resp.AppendBulk(dst, r.Value)
 	case f.style == asDecided:
 		return keycmd.Reply(r.Value).AppendRESP(dst, v)
-	case f.style == asOutcome:
-		return appendOutcome(dst, v, *f.call, stateOf(r))
+	case f.style == asReady:
+		return append(dst, r.Value...)
 	case f.style == asGet && r.Found:
 		return resp.AppendError(dst, keycmd.ErrWrongType.Error())
 	}

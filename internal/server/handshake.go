@@ -44,8 +44,7 @@ func (c *conn) wpReady([][]byte) error {
 }
 
 func (c *conn) echo(args [][]byte) error {
-	c.out = resp.AppendBulk(c.out, args[1])
-	return nil
+	return c.inRoomFor(len(args[1])+framingBytes, func() { c.out = resp.AppendBulk(c.out, args[1]) })
 }
 
 func (c *conn) time([][]byte) error {
@@ -171,7 +170,7 @@ func (c *conn) client(args [][]byte) error {
 	case is(sub, "INFO") && n == 0:
 		c.out = c.version.AppendVerbatim(c.out, string(c.appendListing(nil)))
 	case is(sub, "LIST") && n == 0:
-		c.clientList()
+		return c.clientList()
 	case is(sub, "SETNAME") && n == 1:
 		if err := c.setName(args[2]); err != nil {
 			return err

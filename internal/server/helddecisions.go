@@ -70,13 +70,22 @@ func (c *plainSession) decideTogether(key []byte, commands [][]byte) (answered b
 func (c *plainSession) decide(key, command []byte, watch *wire.Watch, then func(keycmd.Reply)) error {
 	r := plain(gateway.Decide, key)
 	r.Value, r.Watch = command, watch
-	return c.run(func(r *request) {
-		if r.Results[0].Found {
-			then(r.Results[0].Value)
-		} else {
-			then(keycmd.Reply{}.NullArray())
-		}
-	}, r)
+	err := c.step(r)
+	room := r.endReplyRoom()
+	defer c.server.decided.Add(-room)
+	switch {
+	case err != nil:
+		return err
+	case r.Results[0].Found:
+		then(r.Results[0].Value)
+	default:
+		then(keycmd.Reply{}.NullArray())
+	}
+	r.free()
+	if room > 0 && len(c.out) > smallBytes {
+		c.submit() // so that the reply counts as unread
+	}
+	return nil
 }
 
 func (c *pipeline) answer(reply keycmd.Reply) {

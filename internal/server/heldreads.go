@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
@@ -26,8 +27,13 @@ func (c *plainSession) runMixedReads() {
 	refused := unanswered != nil && !slices.Contains(unanswered, true)
 	for i, read := range h.reads {
 		switch first, end := h.span(i); {
+		case together && read.command != nil:
+			call := keycmd.Call{Key: h.keys[first], Command: read.command, Now: c.host.Now()}
+			if err := c.inRoom(func(room int) int { return c.answerOutcome(call, stateOf(&r.Results[first]), room) }); err != nil {
+				c.fail(err.Error())
+			}
 		case together:
-			c.answerRead(read, h.keys[first], r.Results[first:end])
+			c.answerRead(read, r.Results[first:end])
 		case refused, unanswered != nil && slices.Contains(unanswered[first:end], true):
 			c.fail(err.Error())
 		case err == nil && keycmd.Selects(read.command) && c.readInPlace(h.keys[first:end], read.command):
@@ -44,12 +50,10 @@ func (c *plainSession) runMixedReads() {
 	}
 }
 
-func (c *plainSession) answerRead(read heldRead, key []byte, results []gateway.Result) {
+func (c *plainSession) answerRead(read heldRead, results []gateway.Result) {
 	switch {
 	case !read.needsValues():
 		read.describe(results)
-	case read.command != nil:
-		c.out = outcomeOf(key, read.command, c.host.Now()).appendAll(c.out, c.version, results)
 	case read.array:
 		c.out = form{style: asMGet}.appendAll(resp.AppendArray(c.out, len(results)), c.version, results)
 	default:
@@ -66,9 +70,7 @@ func (c *plainSession) readInPlace(keys [][]byte, command []byte) (answered bool
 	}
 	read, now := gateway.LocalRead{Keys: keys, Spots: []gateway.Spot{spot}, Token: new(c.session)}, c.host.Now()
 	c.host.LocalRead(func(reader gateway.Reader) bool {
-		if answered = reader.Read(&read); answered {
-			c.out = appendOutcome(c.out, c.version, keycmd.Call{Command: command, Now: now}, stateInPlace(&read.Values[0]))
-		}
+		answered = reader.Read(&read) && c.answerOutcome(keycmd.Call{Command: command, Now: now}, stateInPlace(&read.Values[0]), smallBytes) == 0
 		return false
 	})
 	if answered {
@@ -85,7 +87,12 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 			c.fail(err.Error())
 		}
 	case read.command != nil:
-		if err := c.withValues(keys, func(r []gateway.Result) { c.answerRead(read, keys[0], r) }); err != nil {
+		call := keycmd.Call{Key: keys[0], Command: read.command}
+		err := c.withValuesInRoom(keys, func(r []gateway.Result, room int) int {
+			call.Now = cmp.Or(call.Now, c.host.Now()) // a script must reply alike when it runs again
+			return c.answerOutcome(call, stateOf(&r[0]), room)
+		})
+		if err != nil {
 			c.fail(err.Error())
 		}
 	case read.array:

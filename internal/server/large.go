@@ -25,7 +25,7 @@ var (
 // allow sets how large the values that a read brings with it may be.
 func (c *pipeline) allow(r *request) {
 	bytes := min(len(r.Keys)*smallBytes, maxAllowance)
-	if c.server.allowed.take(bytes) {
+	if !c.server.unread.short() && c.server.allowed.take(bytes) {
 		r.allowance = bytes
 	} else {
 		bytes = minAllowance
@@ -72,6 +72,19 @@ func (b *body) writeValue(f form, v resp.Version, r *gateway.Result) {
 	b.write([]byte("\r\n"))
 }
 
+// queueInChunks is append, for a reply that may be large. It queues b once that is a chunk, and returns another
+// buffer to go on with. A buffer that grew further would go back to the pool, and from there to any connection.
+func (c *pipeline) queueInChunks(b *socket.Buffer, p []byte) *socket.Buffer {
+	for len(p) > smallBytes && len(b.B)+len(p) > chunkBytes {
+		n := max(chunkBytes-len(b.B), 0)
+		b.B, p = append(b.B, p[:n]...), p[n:]
+		c.sock.Queue(b)
+		b = socket.NewBuffer()
+	}
+	b.B = append(b.B, p...)
+	return b
+}
+
 // dispose hands each chunk of b to take, and ends b's reservation.
 func (c *pipeline) dispose(b *body, take func(*socket.Buffer)) {
 	for _, chunk := range b.chunks {
@@ -85,7 +98,7 @@ func (c *pipeline) dispose(b *body, take func(*socket.Buffer)) {
 // startGathering completes a WP.* read in the background, if it has finished with
 // values withheld. It needs c.mu.
 func (c *pipeline) startGathering(r *request) {
-	if r.gathering || !r.incomplete() {
+	if r.gathering || !r.incomplete() || r.runCommand() {
 		return
 	}
 	r.gathering = true
@@ -106,7 +119,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 		if totalSize(r.Results) > keyspace.MaxReadBytes {
 			return nil, gateway.ErrTooLarge
 		}
-		b := &body{reserved: totalSize(r.Results) + len(r.Results)*framingBytes}
+		b := &body{reserved: max(totalSize(r.Results)+len(r.Results)*framingBytes, r.needs)}
 		if err := c.server.unread.reserve(b.reserved, &c.unread, c.server.abandon); err != nil {
 			return nil, err
 		}
@@ -123,6 +136,8 @@ func (c *pipeline) gather(r *request) (*body, error) {
 		c.dispose(b, (*socket.Buffer).Free)
 		if errors.Is(err, errReplaced) {
 			err = c.readAgain(r, r.MaxValue, 0)
+		} else if errors.Is(err, errNoRoom) && attempt <= 2*attemptsInPieces {
+			err = nil
 		}
 		if err != nil {
 			return nil, err
@@ -166,6 +181,9 @@ func (c *pipeline) fetchAll(r *request, b *body) error {
 					return errReplaced
 				}
 				result.Value, fetched = fetched[0].Value, fetched[1:]
+			}
+			if r.form.style == asOutcome {
+				return c.writeOutcome(r, b, &result)
 			}
 			b.writeValue(r.form, r.version, &result)
 		}

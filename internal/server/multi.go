@@ -304,28 +304,14 @@ func (c *plainSession) answerWrite(q *queued, count int64, err error) {
 
 func (c *plainSession) execReads(queue []queued) error {
 	var keys [][]byte
-	read := c.inspect
 	for _, q := range queue {
-		if keys = append(keys, keysOf(q.changes)...); q.verb == readVerb {
-			if c.cachesReads {
-				return refusal("client-side caching", noTracking)
-			}
-			read = c.withValues
-		}
+		keys = append(keys, keysOf(q.changes)...)
 	}
-	return read(keys, func(results []gateway.Result) {
-		start := len(c.out)
-		c.out = resp.AppendArray(c.out, len(queue))
-		for _, q := range queue {
-			if own := results[:len(q.changes)]; q.verb == readVerb {
-				c.answerRead(heldRead{command: q.changes[0].Value}, q.changes[0].Key, own)
-			} else {
-				c.out = resp.AppendInt(c.out, countFound(own))
-			}
-			if results = results[len(q.changes):]; len(c.out)-start > keyspace.MaxReadBytes {
-				c.out = c.appendError(c.out[:start], gateway.ErrTooLarge.Error())
-				return
-			}
-		}
-	})
+	switch {
+	case !slices.ContainsFunc(queue, func(q queued) bool { return q.verb == readVerb }):
+		return c.inspect(keys, func(results []gateway.Result) { c.answerQueued(queue, results, keyspace.MaxReadBytes) })
+	case c.cachesReads:
+		return refusal("client-side caching", noTracking)
+	}
+	return c.withValuesInRoom(keys, func(results []gateway.Result, room int) int { return c.answerQueued(queue, results, room) })
 }

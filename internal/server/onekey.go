@@ -3,14 +3,11 @@ package server
 import (
 	"bytes"
 	"fmt"
-	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/protocol/script"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -100,22 +97,3 @@ func stateInPlace(v *wire.Value) keycmd.State {
 
 // isCollection reports whether a read has found a value other than a string.
 func isCollection(found bool, t table.Type) bool { return found && t > table.DecidedString }
-
-// runner runs commands that change nothing.
-type runner struct {
-	keycmd.Runner
-	reply keycmd.Reply
-}
-
-var runners = sync.Pool{New: func() any { return &runner{Runner: keycmd.Runner{Scripts: new(script.Interpreter)}} }}
-
-// appendOutcome appends the reply to a command that only reads.
-func appendOutcome(dst []byte, v resp.Version, call keycmd.Call, state keycmd.State) []byte {
-	r := runners.Get().(*runner)
-	defer runners.Put(r)
-	if state.Deadline != 0 { // the read has judged whether the value lives
-		call.Now = min(call.Now, state.Deadline-1)
-	}
-	r.reply, _, _ = r.Run(r.reply[:0], call, state)
-	return r.reply.AppendRESP(dst, v)
-}

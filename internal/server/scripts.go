@@ -71,8 +71,8 @@ func (c *plainSession) eval(args [][]byte) error {
 		return err
 	case len(keys) == 0:
 		c.runHeld()
-		c.out = appendOutcome(c.out, c.version, keycmd.Call{Command: command, Now: c.host.Now()}, keycmd.State{})
-		return nil
+		call := keycmd.Call{Command: command, Now: c.host.Now()}
+		return c.inRoom(func(room int) int { return c.answerOutcome(call, keycmd.State{}, room) })
 	case !keycmd.Writes(command):
 		return c.holdRead(keys, heldRead{command: command})
 	}

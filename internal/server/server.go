@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/protocol/script"
@@ -44,10 +46,16 @@ type Server struct {
 	gate     overload.Gate
 	turns    turns
 	vain     vainLine
+	crowd    crowdLine
 	// allowed is what the reads in hand may bring of small values, and pieces has the
 	// free turns to fetch large ones.
 	allowed budget
 	pieces  chan *socket.Poller
+	// inHand is the budget of large commands, which is inHandLimit.
+	inHand      *semaphore.Weighted
+	inHandLimit int64
+	// decided is the room that decisions have taken for long replies.
+	decided atomic.Int64
 	// handshakes has one line for every two threads.
 	handshakes []socket.Turns
 	// abandon is closed when unfinished commands are no longer waited for.
@@ -72,12 +80,14 @@ func New(cfg Config) *Server {
 		cfg: cfg, born: time.Now(), conns: map[*conn]struct{}{},
 		abandon: make(chan struct{}), attached: make(chan struct{}), pieces: make(chan *socket.Poller, piecesAtOnce),
 	}
-	s.vain.turn = make(chan struct{}, 1)
+	s.vain.turn, s.crowd.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	for range piecesAtOnce {
 		s.pieces <- new(socket.Poller)
 	}
 	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
 	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
+	s.inHandLimit = max(cfg.MemoryLimit/inHandShare, minInHandBytes)
+	s.inHand = semaphore.NewWeighted(s.inHandLimit)
 	s.handshakes = make([]socket.Turns, (threads.Most()+1)/2)
 	for i := range s.handshakes {
 		s.handshakes[i].CatchUp = handshakesInARow

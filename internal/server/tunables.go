@@ -55,6 +55,10 @@ const (
 	// of the memory limit, within these bounds. The largest command must fit.
 	minBudgetBytes = resp.MaxCommandBytes
 	maxBudgetBytes = 256 << 20
+	// A command is large if its text, and argumentBytes for each argument, pass largeCommandBytes. Together
+	// those that run may come to one part in inHandShare of the memory limit, or minInHandBytes.
+	argumentBytes, largeCommandBytes = 256, 256 << 10
+	inHandShare, minInHandBytes      = 8, 16 << 20
 	// maxUnauthenticatedBytes bounds a command that comes before AUTH.
 	maxUnauthenticatedBytes = 16 << 10
 	// A connection is closed if it takes longer than these to authenticate, or
@@ -108,6 +112,11 @@ const (
 	minAllowance    = 16 << 10
 	maxAllowance    = 1 << 20
 	allowanceBudget = 16 << 20
+	// Decisions with long replies may have decidedBytes on their way. Those behind an unfinished command
+	// stop at decidedAheadBytes, and those that may need none at decidedSpareBytes.
+	decidedBytes, decidedAheadBytes, decidedSpareBytes = 12 << 20, 8 << 20, 5 << 20
+	// scriptsAtOnce is how many scripts that only read may run together.
+	scriptsAtOnce = 3
 	// A piece is pieceBytes of values, or one larger value. The Server fetches
 	// piecesAtOnce at a time.
 	pieceBytes   = 512 << 10
@@ -139,6 +148,12 @@ const (
 	vainBytes = 512
 	// The line moves for between minVainRun and maxVainRun before it gives way again.
 	minVainRun, maxVainRun = 100 * time.Microsecond, 4 * time.Millisecond
+)
+
+// Crowds of busy connections.
+const (
+	// A connection is busy if its input has busyInputBytes, or takes over sliceTime. From busyCrowd, they take turns.
+	busyInputBytes, sliceTime, busyCrowd = 8 << 10, 250 * time.Microsecond, 16
 )
 
 // New connections.

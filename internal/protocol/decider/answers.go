@@ -72,9 +72,13 @@ func (d *Decider) answer(a *answers) (done bool) {
 		}
 	}
 	for i, c := range a.calls {
-		told := firstReply{c.reply, wire.OK}
+		told := firstReply{reply: c.reply, outcome: wire.OK}
 		if first != nil {
 			told = first[i]
+		}
+		if told.outcome == wire.Raise {
+			d.askForRoom(c, told.bytes)
+			continue
 		}
 		if told.outcome != wire.OK {
 			d.refuse(c, told.outcome)
@@ -92,6 +96,8 @@ func (d *Decider) answer(a *answers) (done bool) {
 type firstReply struct {
 	reply   []byte
 	outcome wire.Outcome
+	// bytes is the size of a reply that is left out, since its gateway has no room for it.
+	bytes int
 }
 
 // firstReplies has one for each call, given their batch's receipts. It reports false if that must wait.
@@ -105,6 +111,8 @@ func (d *Decider) firstReplies(calls []*call, receipts []byte) (replies []firstR
 			replies[i].outcome = wire.TooOld
 		} else if replies[i].reply, replies[i].outcome, read = d.replyOf(kept, c); !read {
 			return nil, false
+		} else if bytes := len(replies[i].reply); c.lacksRoomFor(bytes) {
+			replies[i] = firstReply{outcome: wire.Raise, bytes: bytes}
 		}
 	}
 	return replies, true

@@ -20,7 +20,8 @@ type batch struct {
 	// bytes and work are what it has used of batchBytes and batchWork.
 	bytes, work int
 	// full is as the replica's Full.
-	full bool
+	full     bool
+	sentBack sentBack
 }
 
 // framingBytes is about what a receipt or a result takes besides its strings.
@@ -49,7 +50,7 @@ func (d *Decider) evaluate() *batch {
 		b.calls, b.Receipts = make([]*call, 0, n), make([]wire.Receipt, 0, n)
 	}
 	d.queue = slices.DeleteFunc(d.queue, func(c *call) bool {
-		return d.hasRoom(b, c) && d.consider(c, b)
+		return d.sendsBackAlike(c, b) || d.hasRoom(b, c) && d.consider(c, b)
 	})
 	if d.mending {
 		d.mendCrossings(b)
@@ -148,6 +149,11 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
 		b.work += d.Commands.Work() + d.Commands.Preparing()
 		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way
+	}
+	if c.lacksRoomFor(len(c.reply)) {
+		b.work, b.sentBack = b.work+len(c.reply), sentBack{bytes.Clone(c.data), len(c.reply)}
+		d.askForRoom(c, len(c.reply))
+		return
 	}
 	if c.writes {
 		kept, outcome := d.receiptFor(c, &cell.state, &next, changed, b)

@@ -107,5 +107,7 @@ func (d *Decider) end(c *call, reply *wire.Reply) {
 	d.calls--
 	if len(d.spare) < maxSpareCalls && cap(c.data)+cap(c.reply) <= spareBytes {
 		d.spare = append(d.spare, c)
+	} else {
+		c.data, c.reply = nil, nil // they may be megabytes
 	}
 }

@@ -63,6 +63,9 @@ func (c *decide) admit(g *Gateway) (final bool, err error) {
 		}
 		c.Token.Saw(&c.named, 0)
 	}
+	if !c.roomForReply() {
+		return false, errNoReplyRoom
+	}
 	return c.write.admit(g)
 }
 
@@ -168,7 +171,7 @@ func (c *decide) send(g *Gateway) {
 	args.Decision = wire.Decision{
 		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks && (c.named != stamp.Vector{} || !g.isDecidedElsewhere(c.Op)),
 		Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
-		Unnamed: c.lacksID(),
+		Unnamed: c.lacksID(), MaxReply: c.maxReply(),
 	}
 	if !c.lacksID() && !c.FixedVersion {
 		args.Decision.Wanted, args.Decision.AfterPause = max(c.versionByID().Time, args.Resent), g.waitedInPause(c.Op)

@@ -23,6 +23,8 @@ type Decision struct {
 	Reflects stamp.Time
 	// Until is when the gateway gives up. No later batch runs this copy of the call.
 	Until stamp.Time
+	// MaxReply, unless zero, is the longest reply that the gateway has room for.
+	MaxReply uint64
 	// MarksResolved says that the key has been given the values of all atomic writes in the call's past,
 	// and of those that the home had acknowledged when it began.
 	MarksResolved bool
@@ -43,6 +45,7 @@ type Decision struct {
 // What it reads is the caller's to keep.
 func (m *Decision) walk(c *codec) {
 	watches := m.Watch != nil
+	c.uint(&m.MaxReply)
 	c.time(&m.Reflects)
 	c.time(&m.Until)
 	c.time(&m.Wanted)

@@ -2,6 +2,7 @@ package keycmd
 
 import (
 	"encoding/binary"
+	"strconv"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
@@ -135,6 +136,17 @@ func (r Reply) AppendRESP(dst []byte, v resp.Version) []byte {
 		}
 	}
 	return dst
+}
+
+// RESPBytes returns at least how many bytes AppendRESP appends, and not much more.
+func (r Reply) RESPBytes() (bytes int) {
+	const framing = len("$\r\n\r\n")
+	var digits [20]byte
+	for len(r) > 0 {
+		_, text, n, rest := r.next()
+		r, bytes = rest, bytes+framing+len(text)+len(strconv.AppendInt(digits[:0], n+int64(len(text)), 10))
+	}
+	return bytes
 }
 
 // Value returns the reply as a client of RESP2 would read it. Its texts point into r.

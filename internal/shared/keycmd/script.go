@@ -40,6 +40,11 @@ func EncodeScript(dst, source []byte, args [][]byte, readOnly bool) ([]byte, err
 	return appendArgs(appendItem(append(dst, code), source), len(dst), args)
 }
 
+// RunsScript reports whether an encoded command is a script.
+func RunsScript(command []byte) bool {
+	return len(command) > 0 && (command[0] == codeScript || command[0] == codeReadOnlyScript)
+}
+
 func (r *Runner) script(body []byte, readOnly bool) {
 	items, ok := splitItems(append(make([][]byte, 0, 8), r.call.Key), body)
 	switch {

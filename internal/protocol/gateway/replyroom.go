@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+)
+
+// Nobody knows how long a decision's reply is until it has run. So its home makes it only if the
+// reply fits the room that the call came with, and otherwise sends it back with the size.
+
+// ReplyRoom is the part of an Op that bounds a Decide's reply.
+type ReplyRoom struct {
+	// MakeRoom, unless nil, limits the reply to MaxValue, until it grants more. It
+	// is called from inside the Node, and reports at once whether so many bytes fit.
+	MakeRoom func(bytes int) bool
+	wanted   int
+}
+
+var errNoReplyRoom = fmt.Errorf("%w replies that clients have not read leave no room for this one", ErrBusy)
+
+func (op *Op) maxReply() uint64 {
+	if op.MakeRoom == nil {
+		return 0
+	}
+	return uint64(op.MaxValue)
+}
+
+// noteLongReply follows a reply that sends a decision back.
+func (g *Gateway) noteLongReply(op *Op, m *wire.Reply) {
+	if op.MakeRoom != nil && len(m.Values) == 1 && op.decides() {
+		op.wanted = m.Values[0].Withheld
+		op.deadline = max(op.deadline, op.since+renewHoldsFor)
+	}
+}
+
+func (op *Op) roomForReply() bool {
+	if op.wanted == 0 {
+		return true
+	}
+	// The value may grow before the next copy comes.
+	const slackDivisor = 4
+	bytes := op.wanted + op.wanted/slackDivisor
+	if !op.MakeRoom(bytes) {
+		return false
+	}
+	op.MaxValue, op.wanted = bytes, 0
+	return true
+}
