@@ -37,13 +37,14 @@ A lone `DEL`, and `SADD`, `HSET` and `ZADD`, now get a date even if they change 
 
 The result **overrules** the write if the write fits in ahead of it. A message's write does, by its promise. So does a delete that was logged before the value was created, since the key had no value just then. The home writes such a result again, as it did for messages. Every replica of every region now keeps it meanwhile, and shows it to readers.
 
-Five first tries were wrong:
+Six first tries were wrong:
 
 - A replica judged a write only against its key's highest record. One that had the mend, but no view with it yet, showed the delete.
 - A replica gave up waiting for the mend by the purge line, which an import or one dead node holds back.
 - A key's history did not tell whether a replaced write was a message's, so two messages counted as an ordinary write and a message. It now keeps its highest ordinary write.
 - The notes were only in memory. A replica that starts now finds them in its logs.
 - A new home that still waited for a release could not mend, and its replicas outbid each other without end. The simulator found that. They now wait.
+- A delete that moved to disk before its mend passed for mended. An independent model lost half of 20,000 holds that way, after a cut. Reading them all back in each tick then stalled the home, so a shard now tends 16 in a tick.
 
 ## What no fix can do
 
@@ -61,6 +62,7 @@ Five first tries were wrong:
 
 - A late write of a key that has been decided since takes one more attempt, or one for each server that its client tries before it returns to the first. A client that is 140 ms from three servers deleted a busy counter in 0.6 s.
 - A replica looks up the key of each result that it takes, in every region. In a shard that has decided, it also looks up each message's write and fill. While a shard has a crossing, its reads take the node's lock.
+- A result that waits for its mend is not counted against the memory limit.
 - A key that a message has written keeps 10 to 17 more bytes for a minute.
 - An `SADD` or `HSET` that changes nothing replicates the value, and fails a `WATCH`.
 - Each write's request has one more byte.

@@ -252,3 +252,32 @@ func TestDecisionsAreNotFoughtOverWhileTheirHomeAwaitsARelease(t *testing.T) {
 		w.expectSeat("held")
 	})
 }
+
+func TestDecisionsOutlastMoreDeletesThanStayInMemory(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.TombstoneBytes = 0 }, func(w *world) {
+		home, far := w.regions[0][0], w.regions[1][0]
+		forAll := func(m *machine, op func() gateway.Op, judge func(*gateway.Op)) {
+			open := 0
+			for i := range 3000 {
+				call := op()
+				call.Keys, call.Done = numberedKey(i), func(done *gateway.Op) { judge(done); open-- }
+				open++
+				if m.submit(&call); i%500 == 499 {
+					w.stepUntil("answers", func() bool { return open == 0 })
+				}
+			}
+		}
+		succeeds := func(op *gateway.Op) { w.expectError(op, nil) }
+		w.runFor(100 * ms)
+		w.part(w.regions[0], w.regions[1], 2*second)
+		forAll(far, func() gateway.Op { return w.seatOp(gateway.Del, nil) }, succeeds)
+		w.runFor(10 * ms)
+		forAll(home, func() gateway.Op { return w.seatDecision("SET", "held", "NX") }, succeeds)
+		w.runFor(5 * second)
+		forAll(far, func() gateway.Op { return gateway.Op{} }, func(op *gateway.Op) {
+			if !op.Results[0].Found {
+				w.failf("wrong value: %s has none", op.Keys[0])
+			}
+		})
+	})
+}

@@ -74,6 +74,10 @@ func (d *Decider) CrossedByRetiming(key []byte, result, change *mvcc.Record, pas
 
 // tendCrossings forgets those that no longer matter, and reports whether this replica is to mend any now.
 func (d *Decider) tendCrossings() (due bool) {
+	patience := finishAfter
+	if len(d.crossings) > maxMending/2 && d.Env.Mono-d.seenAt < finishAfter {
+		patience = mendManyAfter
+	}
 	for _, name := range slices.Sorted(maps.Keys(d.crossings)) {
 		key, x := []byte(name), d.crossings[name]
 		ready, pending := d.judgeCrossing(key, x)
@@ -85,7 +89,7 @@ func (d *Decider) tendCrossings() (due bool) {
 		case x.dueAt == 0:
 			x.dueAt, due = d.Env.Mono, due || d.turn.stage != idle
 		default:
-			due = due || d.turn.stage != idle || d.Env.Mono-x.dueAt > finishAfter
+			due = due || d.turn.stage != idle || d.Env.Mono-x.dueAt > patience
 		}
 	}
 	return due
@@ -100,7 +104,8 @@ func (d *Decider) judgeCrossing(key []byte, x *crossing) (ready, pending bool) {
 		return false, true
 	}
 	shown := &found.Record
-	ready = found.Overruling != nil || x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
+	ready = found.Overruling != nil && found.Overruling.Version.Time > d.LostAt() ||
+		x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
 	return ready, retimes
 }
 

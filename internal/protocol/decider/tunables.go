@@ -22,7 +22,9 @@ const (
 	spareBytes    = 256
 
 	// maxMending bounds the overruled writes that are looked at in each tick.
-	maxMending = 512
+	maxMending = 32
+	// mendManyAfter is finishAfter for a replica that has so many, while another is making batches.
+	mendManyAfter = stamp.Second
 
 	// answerWithin is how long a call whose batch is published may wait for disks.
 	answerWithin = stamp.Second

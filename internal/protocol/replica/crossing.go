@@ -13,11 +13,11 @@ import (
 // results that overrule such a write, for its readers, and those of the home have their decider mend them.
 
 const (
-	// crossingsPerTick bounds the work of tending them.
-	crossingsPerTick = 256
-	// mendWithin is how long a replica shows an overruling result once the home has had the write. If no mend has
-	// come by then, the home has let the write stand. Its own replicas go on for keepMending, since they may have many to mend.
-	mendWithin, keepMending = 100 * ms, 10 * stamp.Second
+	// crossingsPerTick bounds the work of tending them. Each may take a read of the disk, in every shard.
+	crossingsPerTick = 16
+	// A replica shows an overruling result for mendWithin once the home has had the write, and mendEach more for each
+	// that it has. If no mend has come by then, the home has let the write stand. Its own replicas try for keepMending.
+	mendWithin, mendEach, keepMending = 100 * ms, ms / 2, 30 * stamp.Second
 )
 
 // noteCrossing comes before the store takes a record, whose entry may be nil.
@@ -100,21 +100,22 @@ func (s *decisions) tick() {
 }
 
 // tendCrossing reports whether a key's may still be mended.
-func (s *decisions) tendCrossing(key []byte, wait *mvcc.Wait) bool {
+func (s *decisions) tendCrossing(key []byte, wait *mvcc.Wait, mended bool) bool {
 	if s.lastLoss() > wait.Since { // the result may be gone
 		return false
 	}
 	home := s.env.Scopes.HomeOf(key, s.env.Map).Region
-	had, heard := s.stable, s.stable
+	had, heard, patience := s.stable, s.stable, mendWithin
 	switch {
 	case s.decider.MayMend(key):
-		s.decider.Crossed(key)
-		return s.stable < wait.Since+keepMending
+		if patience = keepMending; !mended {
+			s.decider.Crossed(key)
+		}
 	case home != s.home && s.env.Map.Live(home):
 		had, heard = s.origins[home].far.Stable, s.watermark[home]
 	}
 	if wait.Until == 0 && had > wait.Since {
-		wait.Until = s.env.Now + mendWithin
+		wait.Until = s.env.Now + patience + stamp.Time(s.crossings.Len())*mendEach
 	}
 	return wait.Until == 0 || heard < wait.Until
 }

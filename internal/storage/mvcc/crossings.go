@@ -80,6 +80,9 @@ func (k *keptResult) giveWayTo(write stamp.Version) {
 // Any reports whether there are some.
 func (c *Crossings) Any() bool { return len(c.turns) > 0 }
 
+// Len returns how many keys have one.
+func (c *Crossings) Len() int { return len(c.turns) }
+
 // Latest returns a time that covers the creation of each result that was noted, or zero if none was.
 // No delete that is logged from then on is overruled by them.
 func (c *Crossings) Latest() stamp.Time { return c.latest }
@@ -120,6 +123,9 @@ func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry,
 // noteResult returns the key's crossing, which may be nil as x may.
 func (c *Crossings) noteResult(s *Store, x *crossing, hash uint64, key []byte, r *Record, e *Entry) *crossing {
 	top, topEntry := s.Find(hash, key, &Everything)
+	if top.Version.Time == 0 && !s.archive.Empty() && s.RecallAbove(hash, key, r.Version) {
+		top, topEntry = s.Find(hash, key, &Everything)
+	}
 	if x == nil && !r.Version.Less(top.Version) {
 		return nil
 	}
@@ -249,7 +255,7 @@ func (c *Crossings) Overruling(key []byte, shown *Record, view *View) *Entry {
 }
 
 // Tend goes through so many keys. It forgets one whose crossing no view can show any more, or that keep does not want.
-func (c *Crossings) Tend(s *Store, budget int, keep func(key []byte, wait *Wait) bool) {
+func (c *Crossings) Tend(s *Store, budget int, keep func(key []byte, wait *Wait, mended bool) bool) {
 	settled := View{At: s.Horizon}
 	for range min(budget, len(c.turns)) {
 		name := c.turns[0]
@@ -258,8 +264,9 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(key []byte, wait *Wait)
 		last := x.last()
 		shown, _ := s.FindInMemory(last.Hash, last.Key, &settled)
 		top, _ := s.FindInMemory(last.Hash, last.Key, &Everything)
-		over := settled.admits(last.Entry) && !last.overrules(&shown) && (last.Version.Less(shown.Version) || !last.Version.Less(top.Version) && !s.hasSpilled())
-		if over || !keep(last.Key, &x.Wait) {
+		// A key with no record may have the write's tombstone on disk.
+		over := settled.admits(last.Entry) && !last.overrules(&shown) && (last.Version.Less(shown.Version) || last.Version == top.Version && !s.hasSpilled())
+		if over || !keep(last.Key, &x.Wait, last.Version == top.Version && !s.hasSpilled()) {
 			delete(c.byKey, name)
 		} else {
 			c.turns = append(c.turns, name)
@@ -278,6 +285,9 @@ type Ruled struct {
 
 // Find is as the Store's.
 func (r Ruled) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
+	if r.Crossings.byKey[string(key)] != nil {
+		r.RecallAbsent(hash, key)
+	}
 	shown, e := r.Store.Find(hash, key, view)
 	switch result := r.Crossings.Overruling(key, &shown, view); {
 	case result == nil:
