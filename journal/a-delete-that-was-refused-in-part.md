@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-A `DEL` now [tries one atomic write first](what-a-delete-counts.md), and deletes its keys side by side only if that is refused.
+One atomic write was [tried later](what-a-delete-counts.md), and taken out.

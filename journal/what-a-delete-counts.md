@@ -8,11 +8,11 @@
 
 **Cause.** Each key was deleted by a write of its own.
 
-**Fix.** Several keys are deleted by one atomic write, as a pipeline of deletes already was. If that is refused and can have no effect, they are deleted side by side as before. So keys of different scopes still work, and a shard that is out keeps no other key's old value. After `TIMEOUT` some keys may therefore still be left. A transaction never falls back.
+**Attempt.** We had several keys deleted by one atomic write, as a pipeline of deletes already is. If that was refused and could have no effect, they were deleted side by side as before. No reader then saw a part.
 
-**Cost.** Such a `DEL` takes two more rounds of writes, and one more wait while a shard is out. If it times out after its first mark, it may have deleted none of its keys, where it used to delete some.
+But an independent test of it, by a model, had 300 connections send `DEL row:N list:all`, which is how a cache is often invalidated. Atomic writes of one key wait for each other's marks. The load made 20,100 deletes in 5 s where it had made 234,900, and 136 of them got `TIMEOUT` and deleted nothing. With no shared key it was three times slower. Falling back in that case too would end the errors, but show a part again under load, and be as slow. A delete that fails keeps an old row, which is worse than one that shows in part for a moment. So the change was taken out.
 
-**Test.** `TestNoReaderSeesPartOfADeleteOfSeveralKeys`.
+`MULTI` makes a `DEL` atomic for those who need that. `TestNoReaderSeesPartOfADeleteOfSeveralKeys` is an expected failure.
 
 ## Two deletes count one key
 

@@ -104,7 +104,7 @@ func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 	case q.verb == expireVerb:
 		err = c.retime(key, q.life, 1, 0, func(r *gateway.Result) { count = retimed(q.life, r.Found, r.Expires != 0) })
 	case q.verb == delVerb:
-		count, err = c.deleteKeys(q)
+		err = c.run(func(r *request) { count += countFound(r.Results) }, deletesOf(keysOf(q.changes))...)
 	case len(q.changes) > 1:
 		err = c.run(func(*request) {}, plainAtomic(q.changes))
 	default:
@@ -115,20 +115,6 @@ func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 		r.Plain = !outbid
 		err = c.run(func(*request) {}, r)
 	}
-	return count, err
-}
-
-// deleteKeys makes a DEL, whose keys go together if one atomic write can take them. If that is
-// refused, as for keys of different scopes or while a shard is out, it deletes each that it can.
-func (c *plainSession) deleteKeys(q *queued) (count int64, err error) {
-	if len(q.changes) > 1 && q.size() <= maxTogetherBytes {
-		plan := planWrites([]queued{*q}, 0)
-		r := plainAtomic(plan.changes)
-		if err := c.run(plan.countDeleted, r); err == nil || !r.Ready() || r.Refused() && (r.MayHaveWritten() || r.Overtaken() || r.Yielded()) {
-			return plan.counts[0], err
-		}
-	}
-	err = c.run(func(r *request) { count += countFound(r.Results) }, deletesOf(keysOf(q.changes))...)
 	return count, err
 }
 
