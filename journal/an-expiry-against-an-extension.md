@@ -68,6 +68,8 @@ Let writes take d to show in another region, and let an extension be sent e befo
 | The value outlives its TTL | A wrong answer. | The same. |
 | The extension fails | Not needed. | [Built, and taken out](#an-extension-that-waited-out-its-deadline). |
 
+**A wrong guess:** that the read could ask for that time to be closed at once. A replica closes up to a heartbeat ahead, so its next stamps led every clock, and the simulator saw TTLs begin and end ahead of time. The read now waits for the clock first.
+
 ### The lead
 
 A token needs a second time for the expiries that it has seen, and already had one: its cut, whose times some clock has really reached. Reads now judge deadlines by that and by clocks. A session that sees an expiry takes the deadline into its cut, so a slower node does not show it the value. No token, record or client changes. A snapshot no longer begins again for a version that leads the clock.

@@ -57,7 +57,9 @@ func (rd *Reading) awaitsExtension(hash uint64, key []byte, deadline stamp.Time)
 		loggedBy += toExtend
 	}
 	if loggedBy > rd.st.Watermark[home] {
-		rd.Need.Raise(home, loggedBy)
+		if loggedBy <= rd.st.Now { // to close a time that is still to come would put stamps ahead of the clocks
+			rd.Need.Raise(home, loggedBy)
+		}
 		rd.early = true
 		return true
 	}
