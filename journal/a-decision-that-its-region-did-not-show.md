@@ -17,6 +17,6 @@
 
 **Cost.** One more local round for a plain decision from outside its home. Such a call is now refused, and not answered, while its region cannot show the home's writes. A shard's reports carry one more vector. The peer protocol changes.
 
-**`WP.DO` too.** An independent model then showed the same for `WP.DO`, in 89 of 900 calls. Such a call is now announced if it may have written, which costs it the same local round. It is still answered if the floor does not come, since its caller has a token.
+**`WP.DO` too.** An independent model then showed the same for `WP.DO`, in 89 of 900 calls. Such a call is now announced if it may have written, which costs it the same local round. It is still answered if that fails, since its caller has a token. A first version refused it while the key's group in its own region was down.
 
 **Test.** `TestEveryNodeShowsAPlainDecisionThatItsRegionHasAnswered`. Its first form slowed the reader's links, and passed without the fix: the floor came ahead of the fresh report.

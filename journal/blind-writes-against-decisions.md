@@ -37,14 +37,15 @@ A lone `DEL`, and `SADD`, `HSET` and `ZADD`, now get a date even if they change 
 
 The result **overrules** the write if the write fits in ahead of it. A message's write does, by its promise. So does a delete that was logged before the value was created, since the key had no value just then. The home writes such a result again, as it did for messages. Every replica of every region now keeps it meanwhile, and shows it to readers.
 
-Six first tries were wrong:
+Seven first tries were wrong:
 
 - A replica judged a write only against its key's highest record. One that had the mend, but no view with it yet, showed the delete.
 - A replica gave up waiting for the mend by the purge line, which an import or one dead node holds back.
 - A key's history did not tell whether a replaced write was a message's, so two messages counted as an ordinary write and a message. It now keeps its highest ordinary write.
 - The notes were only in memory. A replica that starts now finds them in its logs.
 - A new home that still waited for a release could not mend, and its replicas outbid each other without end. The simulator found that. They now wait.
-- A delete that moved to disk before its mend passed for mended. An independent model lost half of 20,000 holds that way, after a cut. Reading them all back in each tick then stalled the home, so a shard now tends 16 in a tick.
+- A delete that moved to disk before its mend passed for mended. An independent model lost half of 20,000 holds that way, after a cut. Reading them all back in each tick then stalled the home, so a shard now tends 16 in a tick. Other regions wait longer for each that they have.
+- A delete whose ID led the clock was not overruled. It now is, and the mend waits until the clock has passed it.
 
 ## What no fix can do
 
@@ -56,6 +57,7 @@ Six first tries were wrong:
 
 - A `SET` that a replica logged in time, and that commits after a cut, replaces the decisions that missed it. So does a `DEL` of a value that was there. Overruling it would lose it if its client had sent it again, since every copy has the same version. Withdrawing the entry needs the word of both peers, and was not built. `TestASetThatCommitsAfterACutLeavesALaterHold` is expected to fail.
 - An overruled write still wins if an ordinary write lies between it and the result, or if the deciding replica got both by a copy.
+- A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too.
 - A reader may briefly see an atomic write's delete before the result that overrules it.
 
 ## Cost

@@ -118,7 +118,7 @@ func TestDecisionsOutlastAWriteWhoseClientHadGivenUp(t *testing.T) {
 		if await().Err == nil {
 			w.failf("an old write was acknowledged")
 		}
-		w.expectError(w.attempt(order[1], write), gateway.ErrTryAgain)
+		w.expectError(w.attempt(order[1], write), gateway.ErrResend)
 		w.expectSeat("held")
 	})
 }
@@ -394,7 +394,7 @@ func TestDecisionsThatAmendAValueOutlastAWriteFromAPause(t *testing.T) {
 		await := w.begin(paused, w.seatOp(gateway.Del, nil))
 		w.runFor(120 * ms)
 		w.expectReply(m, w.seatDecision("INCR"), "2")
-		w.expectError(await(), gateway.ErrTryAgain)
+		w.expectError(await(), gateway.ErrResend)
 		w.expectSeat("2")
 	})
 }

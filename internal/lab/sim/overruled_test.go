@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Stories of the writes that a result overrules, and of those that are asked for again.
@@ -279,5 +280,43 @@ func TestDecisionsOutlastMoreDeletesThanStayInMemory(t *testing.T) {
 				w.failf("wrong value: %s has none", op.Keys[0])
 			}
 		})
+	})
+}
+
+func TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock(t *testing.T) {
+	for name, releases := range map[string]bool{"it is kept": false, "its holder deletes it": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
+				home, del := w.regions[0][0], w.seatOp(gateway.Del, nil)
+				del.ID.Time += 200 * ms
+				w.highest = del.ID.Time
+				w.insist(w.regions[1][0], del)
+				w.runFor(5 * ms)
+				held := w.insist(home, w.seatDecision("SET", "held", "NX"))
+				if !releases {
+					w.expectHeldThroughout(held, w.machines)
+					return
+				}
+				w.runFor(120 * ms)
+				w.insist(home, sentAfter(w.seatOp(gateway.Del, nil), held))
+				w.expectSeat("")
+			})
+		})
+	}
+}
+
+func TestDecisionsFromAfarAreAnsweredThoughTheCallersGroupIsDown(t *testing.T) {
+	direct(t, Chaos, []int{3, 6}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		w.runFor(100 * ms)
+		op := w.seatDecision("INCR")
+		for i := 0; keyspace.ShardOf(op.Keys[0], w.shards) != 1; i++ {
+			op.Keys = numberedKey(i)
+		}
+		for _, replica := range w.groups(1)[1][1:] {
+			w.crashFor(w.machine(replica.Holder.Node), 4*second)
+		}
+		w.runFor(2 * second)
+		w.expectReply(w.machine(w.groups(1)[0][0].Holder.Node), op, "1")
+		w.awaitReady()
 	})
 }

@@ -16,7 +16,7 @@ import (
 
 // A plain decision of another region is answered only once this one's plain reads are sure to show it. So
 // after the floor has come, its past is announced to the key's group; see replica/announce.go.
-// So is that of any other, but one with a token is still answered if the floor does not come.
+// So is that of any other, but one with a token is still answered if that fails.
 
 // farAnswer is an Op that has succeeded, and has given up its slot.
 type farAnswer struct {
@@ -106,7 +106,7 @@ func (g *Gateway) checkShowable(op *Op) error {
 // announce delivers a decision after a read that announces it.
 func (g *Gateway) announce(decided *Op) {
 	g.Submit(&Op{Kind: Get, Keys: decided.Keys, Token: decided.Token, Plain: true, MaxValue: 1, announces: true, Done: func(read *Op) {
-		if read.Err != nil {
+		if read.Err != nil && decided.Plain {
 			decided.Err = errUnshown
 		}
 		g.deliver(decided)
