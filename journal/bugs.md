@@ -394,7 +394,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [granian-and-daphne](granian-and-daphne.md) | dropped headers, and broken streams that looked whole | fixed, but a caller may wait |
 | [a-fakes-failed-script](a-fakes-failed-script.md) | fakes that undid a failed script's writes | fixed |
 | [echos-error-handler](echos-error-handler.md) | a write that Echo's error handler makes after the middleware has returned | open |
-| [what-a-delete-counts](what-a-delete-counts.md) | a reader that saw part of a `DEL`, and wrong counts | fixed, but for the counts |
+| [what-a-delete-counts](what-a-delete-counts.md) | a reader that saw part of a `DEL`, and wrong counts | open; one attempt failed |
 | [the-proofs-checked](the-proofs-checked.md) | what each proof of a limit covers | current |
 | [a-change-of-ttl-that-was-dropped](a-change-of-ttl-that-was-dropped.md) | an `EXPIRE` beside a first decision or a twin | fixed |
 | [long-replies-on-a-full-shard](long-replies-on-a-full-shard.md) | `BUSY` for deletes and changes of TTL | fixed, but for calls with an ID |
