@@ -4,8 +4,8 @@
 // CONTROL=1 it leaves its trigger out, and must pass. The test fails otherwise, so once a bug is
 // fixed, a test in the ordinary suite takes the place of its script.
 //
-// Scripts run side by side, perhaps on a busy machine. One whose verdict depends on the machine's
-// speed calls wp.timed first. It must come to a verdict, but that is judged only when asked for:
+// Scripts run side by side, perhaps on a busy machine. One whose bug is a delay calls wp.timed first.
+// Such a machine could fail its control, so that runs only when asked for:
 //
 //	TIMED=1 go test -v ./test/known -parallel 1
 package known
@@ -53,7 +53,7 @@ func TestKnownBugs(t *testing.T) {
 				t.Skip("runs with TIMED=1")
 			case status != right && status != wrong, !bytes.Contains(out, []byte("expected: ")):
 				t.Errorf("the script gave no verdict: %v\n%s", err, out)
-			case status != want && !bytes.Contains(out, []byte("either verdict will do")):
+			case status != want:
 				t.Errorf("%s:\n%s", otherwise, out)
 			default:
 				t.Logf("%s", out)
