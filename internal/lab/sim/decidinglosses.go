@@ -21,13 +21,15 @@ func (w *world) noteHomes() {
 }
 
 // mayLoseUnnoticed reports whether answered decisions of a key may have been undone by now, with later ones
-// made before an operator has waited for their holds to end. That takes a loss of its shard in one of its homes.
+// made before an operator has waited for their holds to end. That takes a loss of its shard in one of its
+// homes, or one that the operator has accepted for that shard.
 func (w *world) mayLoseUnnoticed(key []byte) bool {
-	lost := w.lostRegion
+	lost, shard := w.lostRegion, keyspace.ShardOf(key, w.shards)
 	for r, shards := range w.doomedIn {
-		lost |= uint8(shards>>keyspace.ShardOf(key, w.shards)&1) << r
+		lost |= uint8(shards>>shard&1) << r
 	}
-	return lost&(firstHome|w.homes[string(key)]) != 0 && (w.rollsBack || w.eager || w.reckless)
+	atRisk := lost&(firstHome|w.homes[string(key)]) != 0 || w.accepted>>shard&1 != 0
+	return atRisk && (w.rollsBack || w.eager || w.reckless)
 }
 
 // keepSoundHistories sets aside what was answered before such a loss, so that it can still be judged.
