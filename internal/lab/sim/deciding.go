@@ -67,6 +67,8 @@ type errand struct {
 	refused func(op *gateway.Op)
 	// answeredIn is the region of the copy that is being judged.
 	answeredIn int
+	// askedAt has when each node first asked for it again. That excuses no refusal of a later copy.
+	askedAt map[*machine]stamp.Time
 }
 
 func (w *world) planDecisions() {
@@ -315,7 +317,11 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 	switch err := op.Err; {
 	case errors.Is(err, gateway.ErrStale) && op.FixedVersion && w.outdated(op):
 		w.count("messages refused for a later write")
-	case errors.Is(err, gateway.ErrResend) && w.isLate(op):
+	case errors.Is(err, gateway.ErrResend) && w.isLate(op) && began <= cmp.Or(e.askedAt[m], stamp.Never):
+		if e.askedAt == nil {
+			e.askedAt = map[*machine]stamp.Time{}
+		}
+		e.askedAt[m] = cmp.Or(e.askedAt[m], w.now)
 		w.count("late writes asked for again")
 	case w.scenario == Outage && len(w.nodes) == 1 && w.undisturbed(&call{m: m, start: began}):
 		w.failf("refused: %s of %s at %v: %v", e.what, op.Keys, m, err)
