@@ -14,9 +14,9 @@
 
 ## The oracle's three
 
-With these changes, each seed passes at 2ca5181a. Only the first was kept. An independent check found that the other two also excused other answers, so such schedules can still fail.
+With these changes, each seed passes at 2ca5181a. None was kept, since each also excused other answers, so such schedules can still fail.
 
-- **77004545.** A change of TTL holds for a fill's [twin](a-ttl-change-beside-a-fill.md), which is a fill whose miss did not see the first. The oracle took a miss to have seen everything up to its session's latest write. But a token lists such a write so that reads need not wait for its time. The oracle now goes by the token's cut, except for fills in the session's own past.
+- **77004545.** A change of TTL holds for a fill's [twin](a-ttl-change-beside-a-fill.md), which is a fill whose miss did not see the first. The oracle took a miss to have seen everything up to its session's latest write. But a token lists such a write so that reads need not wait for its time. The change went by the token's cut, except for fills in the session's own past.
 - **77002867.** A read met the mark of an open atomic write, whose commit record was on a shard that had given up its values. The session might have depended on that record, so `LOST` was right. The change allowed it for keys of any atomic write with its record there.
 - **77008922.** A token named a restart that only a lost region knew of. It gets `TRYAGAIN` until every node has spoken, and then `LOST`. All nodes had just restarted, and the oracle gave them a second. The change gave that refusal the 4 s more that the same roll has after a restore.
 
@@ -36,7 +36,14 @@ In 42084648 a session went from C to B by way of A in 9 ms, while C's writes too
 
 6,000 schedules from seed 91000000 were run in each of four ways: plain, with scopes, with decisions, and with both. Two failed.
 
-- **91004670, with both: "diverged".** One region evicted the key, on nodes that evict and were short of memory. That miss is allowed. The oracle allows it only after one of its own floods, and was not changed.
-- **91002998, with scopes: a wrong error.** A node that was cut off had an old table of scopes, and told an atomic write with `ERR` that its keys were in different scopes. It should have said `TRYAGAIN`. No fix was tried, and it has no story yet.
+- **91004670, with both: "diverged".** One region evicted the key, on nodes that evict and were short of memory. That miss is allowed. Decisions had filled the node, and the oracle knew only of its own floods. It now takes a node's evictions for one if that node's journal is also over an eighth of its memory.
+- **91002998, with scopes: a wrong error.** A node that was cut off had an old table of scopes, and told an atomic write with `ERR` that its keys were in different scopes. It should have said `TRYAGAIN`. [It is fixed](an-error-from-an-old-table.md).
 
 Seed 88500509 with decisions failed at f11cfbd8. Two messages crossed one hold, and the hold was erased.
+
+## A sweep with the narrower oracle
+
+About 20,000 schedules were run just before c93ea9b3, 2,470 of them disasters with decisions. Two failed, both with decisions, and both also fail at dfa2cb89. Neither was traced to its end, and later commits give those seeds other schedules.
+
+- **8712: a needless refusal.** A region was restored behind a cut, had three blackouts, and was given up. A read was refused 0.6 s after that.
+- **13856: an ID was decided twice.** The only region lost its data, and came back with clocks that were 5 s slow. The known issues have that case.

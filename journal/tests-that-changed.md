@@ -306,6 +306,8 @@ The mean alone passed a factor of eight in four cuts. A count of doubled cuts wa
 
 ### Still weaker
 
+[Some have been mended since](#put-back).
+
 | test | what it lets pass |
 | --- | --- |
 | Stories that are told up to four times | A needless fallback, refusal or load that shows in half of all tellings fails one run in 16. So does a miss or a primary's row in a telling that fell back. Any other wrong value fails at once. [Mended since](#after-an-audit-of-ci). |
@@ -376,6 +378,8 @@ A relay also passes `+WAITED` on with the reply that follows it. It had taken th
 | `test/report` | In CI, a skip fails unless its reason is listed. | `TestOnlyAListedSkipPassesInCI` |
 
 ### Still weaker, or idle
+
+[Most have been mended since](#put-back).
 
 | test | what it lets pass |
 | --- | --- |
@@ -449,7 +453,7 @@ An independent model, which wrote none of them, read every change to an existing
 
 ## After that check
 
-No second model has read these.
+[Another model has checked these](#a-check-of-6d372654-to-dfa2cb89).
 
 | test | change |
 | --- | --- |
@@ -457,3 +461,107 @@ No second model has read these.
 | `TestSchedulesWithDecisions` | It counts only the messages' writes that are acknowledged, which is stricter. |
 | `awaitsRollCall`, `mayNeedLostShard` | Both are taken out again, since each excused more than the old oracle. |
 | The three timed scripts of `test/known` | CI runs them again, and requires a verdict. |
+
+## A check of 6d372654 to dfa2cb89
+
+A model that had written none of them read every change to a test, and laid a flaw over dfa2cb89 for each. A flaw was run once, and those of clients only in Go.
+
+| test | the flaw | verdict |
+| --- | --- | --- |
+| `refusalBesideACopy` | The client drops the first copy's answer, and gives up after 500 ms. | Fails. As strict. |
+| `callGoesAbroad` | Reads keep to a detour for 2 s. | Fails. As strict. |
+| `TestALeaseLastsForAsLongAsItIsRenewed` | The parser of `RENEW` names the wrong loader. | Fails. |
+| `TestANodeOutlivesItsTerminalAndTheReaderOfItsLogs` | `SIGHUP` is not ignored. | Fails. As strict. |
+| `TestDecisionsThatDeleteOutlastAMessage` | A decided delete gets no date. | Fails. It follows a deliberate change. |
+| The new tests of a poll with `GETDEL`, a paused node's backlog, a group that began empty and a migration's flag | Each one's fix is taken out. | Each fails. |
+| `TestNoWriteOvertakesALargeReadThatIsRefusedHalfWay` | Its fix is taken out. | Fails. But it passes if only `replyWithValues` lacks the fix, so a large `GET` or `MGET` is untested. |
+| The crowds' fallbacks, the scripts that took either verdict, and a second skip in CI | None. | **Weaker**, and mended below. |
+| `pageIsShared`'s 50 keys, and the two excuses that left the oracle | None. | Stricter, by reading. |
+| Five new expected failures | None. | By reading, each fails for the reason that it gives. |
+
+It also took five earlier fixes out.
+
+| fix | its test |
+| --- | --- |
+| Queued scripts count as held. | `TestAQueuedScriptCountsAsHeld` fails. |
+| Scripts share no Lua table. | `TestRunsShareNoTable` fails if one machine is kept. |
+| A refused `WATCH` | `TestARefusedWatchStopsOneTransaction` fails without any one of the fix's three parts. |
+| The matcher of patterns | `TestPatternsMatchAsPathsDo` **passed** with the old matcher. The new `TestTheCostliestPatternTakesAboutItsWork` fails: 8 s of processor time, for a charge of 22 ms. |
+| Parallel calls may date one bypass differently. | The test in `token` fails. But the server's tests of pins **passed** if `WP.PIN` left a new fallback undated. The new `TestAPinIsRefusedForASecondFallbackLongAfterItsHeaders` fails for either. |
+
+## Put back
+
+The same model made these changes. **No second model has read them.** No fault test's limit, workload or seed has changed.
+
+### The simulator
+
+Each flaw here passes the oracle of dfa2cb89, on the same seeds.
+
+| check | now | the flaw that fails it |
+| --- | --- | --- |
+| `uncovered`, and a change of TTL in `Linearize` | Both are as at 2ca5181a. So the first can again [blame a right answer](seeds-after-decisions.md#the-oracles-three), as it did once in a long sweep. | None needed. |
+| `BADID` for an old ID | It is no longer excused at a sound node. | None needed. |
+| A message's `STALE` | Some journal must have a later write or decision of one of its keys. | Any result refuses a quarter of messages. |
+| `mayLoseUnnoticed` | It takes a loss of the key's shard in one of its homes, or an accepted loss of that shard. What was answered before is still linearized. A first version left out accepted losses, and blamed seed 22289. | After a loss, other shards decide a resent call again. |
+| Revisions | They are forgotten by age, and not for a whole run. | With a short grace, no fill is refused for its revision. |
+| `readThrough` | Its refusals are judged, but for a visitor's `TRYAGAIN`. | A quarter of read-through calls are refused. |
+| Histories that are too hard | None may be, where 2% could. The search is twenty times as long. | Not tried. |
+| `TestSchedulesOfRareKinds` | It adds 60 schedules with both scopes and decisions, 30 restores, 100 gentle ones, and 100 in which visitors wait. | Not tried. |
+| Evictions with no flood | [They are allowed](seeds-after-decisions.md#a-sweep-of-a19eb0d5) once decisions have filled a node. This alone allows more than before. | |
+
+### The rest
+
+| test | now | the flaw that fails it |
+| --- | --- | --- |
+| The crowds among the stories | One load, and no fallback. A client falls back at once only if all its servers have just been silent, so it gets sixteen addresses. | One waiting caller in five falls back. |
+| The steady relays | They count what they hide. A story fails if all four clients met a refusal in it, which is the chance that four tellings had at 2ca5181a. | Half of all fills get `TRYAGAIN`. |
+| `turnedAwayTwice` | It counts on every connection again, with the old limit. The four worst reads count as three tries at most. | A third try on a new connection. |
+| `finalRefusals` | It is new. One of twenty writes must be sent only once, on all connections together. | `OOM` is retried on a new connection. |
+| `syncBeforeARow` | One try. | A session with a mark falls back. |
+| `TestSessionsThatCrossACutSpareLocalOnes` | A cut may not double the node's processor time for a call. It goes from 15 to 10 µs. A first version compared the totals, and came to 1.65 on busy cores. | Each refusal spins for 200,000 rounds: 236 µs. |
+| Four tests of short stalls | A try that was in time decides, unless a node or the machine has stood still in the last 2 s. | One plain `MSET` in 150 is refused. |
+| `TestARefusedAtomicWriteHarmsNoOtherGroup` | New sessions get 1 s, not 60, so it is a timed test. | Not tried. |
+| The three timed scripts of `test/known` | Each must show its bug, on two cores. A flood goes on until a read is late, for 30 s at most. The flood of tokens sends larger reads, and the values that expire get their deadline by a leap of the clocks. | Their controls pass, and so would fail as scripts. |
+| `TestNoFileSystemIsBelievedAfterItWasMountedAgain` | It has a mount namespace of its own, and cannot skip in CI. | Not tried. |
+| `TestAStreamOfAClientWhoseRegionWasRetiredCoversALaterWrite` | Its set-up cannot miss. Its bug had been fixed, which only made it skip. It is now an ordinary test. | Not tried. |
+| `TestRandomPipelinesMatchValkeys` | A connection lasts until a command on it times out. | Not tried. |
+| redis-py and drained nodes | Only ten calls may fail to reach a node. | Not tried. |
+| `TestADeletedKeyIsReadWhileAnotherRegionsGroupIsDown` | It is back, unchanged. | Not tried. |
+
+The changed stories passed six runs with every client under `scripts/stalled`, and the changed fault tests six runs beside other work.
+
+We also had the test of a broken stream in HTTP/1.0 wait for the bytes before the break. It hung, and the change was dropped untraced.
+
+### What is left
+
+| test | what it lets pass |
+| --- | --- |
+| The steady relays | A needless `TRYAGAIN` that only some clients meet. The stories of rows never have the default of 300 ms. |
+| `turnedAwayTwice` | Any number of tries on other connections, by four reads of forty. |
+| `slowServer`, `wantReadsAt`, the crowd of `TestLoadsOnRealServers`, and three tests of short stalls | They repeat a step until it goes right. |
+| The timed scripts | A stall of the machine passes for their bug. CI skips their controls. |
+| `acceptShardsOf`, `marksPredateRestart`, `awaitRoll` | They take the node's word. |
+| Schedules with scopes | They have no retirement amid an outage. |
+| The join's law, crafted keys, HTTP/1.0, the canary, a long link's backlog and the witness's refused decisions | As above. |
+
+## A check of the fixes after dfa2cb89
+
+The same model read the changes that others made to existing tests, up to d81cdb6c. Verdicts are from reading, unless they name a run. It did not review new tests.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `judgeRefusedErrand` | A sound node may [ask for a late write again](blind-writes-against-decisions.md), if some journal has a later write of its key. | **Weaker, with the behaviour.** Without it, 10 of 285 outages fail for an ordinary retry. It now excuses only a node's first request, and 1,767 outages pass. |
+| `TestDecisionsOutlastAWriteWhoseClientHadGivenUp`, `TestDecisionsThatAmendAValueOutlastAWriteFromAPause` | `TRYAGAIN` in place of `BADID`. | They follow that change. Slightly **weaker** while they take any `TRYAGAIN`; both pass with `ErrResend`. |
+| `beginBlind`, `orderMessages`, `Linearize` | Every acknowledged write is certain, a move of a home excuses no message, and deletes are ordered. | Stricter. A quarter of mixed keys now get the new calls in place of the old blind writes. |
+| `TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor` | The counter exists before the delete. | Follows a deliberate change. |
+| Six expected failures of `openorder_test.go` | Five are ordinary tests. The late commit is still expected to fail, with a `SET`, and its `DEL` must pass. | Stricter. |
+| `TestAKeyThatALeadingTokenSawExpireStaysGone` | Its successor requires that the key is not seen to expire early. | Stricter. |
+| Two stories of an aggregator behind a cut | They require the values, where they required a wait for the operator. | Stricter. The second now writes after the cut, and reads only the sound group's key. |
+| `TestEveryNodeShowsAPlainDecisionThatItsRegionHasAnswered`, `TestHaltsAndReceiptsFollowAKey`, `TestAKeyThatTwoRegionsWarmIsNoMissForATTLGivenInBetween`, `TestNoMarkIsDroppedWhenRegionsAreAddedBehindACut`, `TestRetirementMovesNoHomeIntoAHalt`, `TestRestartChecksTheBinaryAndSettings`, `test_servers.py` | More cases, or exact answers. | Stricter. |
+| `TestAGroupIsLeftOutOnlyOnceNoAggregatorHearsIt`, `TestNoMarkIsDroppedWhenRegionsMeet`, `TestOnlyAnOrdinaryWriteComesBetweenAResultAndAMessage`, `TestEveryPartOfAHistoryIsStored` | Ported. | As strict. |
+| Three tests in `replica` | Their set-up also sets `Forgot`. | As strict. A new case requires the opposite without it. |
+| `test/upgrade` | A fifth archive, which has no disputed write. | As strict for the others. |
+| Celery's retry | An answered decision is made anew, and one in doubt is not. | It replaces an expected failure, and follows a deliberate choice. |
+| Expected failures of the Go, Node.js and Python clients | Ordinary tests or stories take their places. A large response's is now one in many parts. | Stricter. |
+| Django's `cache` fixture, and the racing constants | Their clients fall back after 60 s. | The same assertions, but no longer with the default on a real cluster. |
+| Three scripts of `test/known` | Removed as fixed. | Their successors were not run without the fixes. |

@@ -22,7 +22,7 @@ A script that was written to show what was left made a sound `GET` wait 4 to 6 s
 
 They now queue among themselves between inputs, so the scheduler sees one or two. The slowest `GET` then took 45 to 54 ms. The server's CPU for pipelines of 2,000 reads was the same within the noise of a shared machine, about a tenth. Holding a turn during the work would be stricter, but one slow reader would then stop all the others.
 
-Many connections that each wait for their replies still delay a read by what they have sent: 900 of 30 reads each, by 89 and 102 ms. There are no quotas.
+Many connections that each wait for their replies still delay a read by what they have sent: 900 of 30 reads each, by 89 and 102 ms. There are no quotas. On a faster machine those took only 11 to 26 ms, however many there were, but four reads of 2,000 keys each took 126 to 274 ms. The flood's script now sends those.
 
 So do 200 that stream `SET`s, or `WP.MGET`s of 100 keys, as an independent test of the operator's tools, by a model, found. An input holds too few of the latter to count as streaming. Counting its bytes too was tried, and undone: on two cores shared with the load, a lone read's median fell from 1.3 s to 0.3 s beside those, and stayed at 0.6 to 3.3 s beside four other kinds. `streams_of_writes_delay_a_read.py` is expected to fail.
 
