@@ -16,8 +16,10 @@
 
 **Fix.** The two in bold. Calls with no ID stop keeping their replies at half of the budget, which leaves the rest to those with one. A node that evicts refuses writes once replies take 80% of its limit, since it cannot evict them.
 
+**A regression,** found by an independent model testing this fix. A queue that never held more than one job of 100 KB got every write `OOM` after 539 jobs, with or without `evict`. Each pop added nothing, but each push did. Replies now *crowd* a node once they take two thirds of the room that data leaves, or 40% of a node that evicts. From then a decision that adds 128 bytes or more gets `BUSY`, and plain pops keep only a digest. `TestWhatWasPoppedLeavesRoomForOtherWrites` shows it.
+
 **Cost.** While room is short, a plain call with a long reply gets `TIMEOUT` if its replica fails before answering. A busy queue of large jobs holds its memory for 90 s after each pop, as it did in the last release.
 
-**What is left.** A call with an ID whose long reply frees nothing, such as `WP.DO GETEX`, still gets `BUSY` beyond the budget. A second copy of a full shard's values fits neither its memory nor its disk. `TestAFullShardRenewsEveryValueForCallsWithAnID` is expected to fail.
+**What is left.** Values that `SET` writes and `WP.DO GETDEL` takes with an ID can still fill a shard with replies, since neither call may be refused before that. A call with an ID whose long reply frees nothing, such as `WP.DO GETEX`, still gets `BUSY` beyond the budget. A second copy of a full shard's values fits neither its memory nor its disk. `TestAFullShardRenewsEveryValueForCallsWithAnID` is expected to fail.
 
 **Tests.** `TestAFullShardRenewsAndDeletesValuesWithLongReplies` and `TestAReplyThatWasCompressedOrLeftOutIsNeverMistaken`.

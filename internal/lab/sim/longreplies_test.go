@@ -232,3 +232,36 @@ func TestAHotCounterLeavesRoomForOtherWrites(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Neither the pops of a queue nor plain deletes are refused, and the replies that they leave keep no write out.
+func TestWhatWasPoppedLeavesRoomForOtherWrites(t *testing.T) {
+	for _, evict := range []bool{false, true} {
+		for _, queue := range []bool{false, true} {
+			t.Run(fmt.Sprint("evict ", evict, " queue ", queue), func(t *testing.T) {
+				t.Parallel()
+				err := playStory(1, Chaos, []int{3}, func(p *plan) { p.memory, p.evict = 32<<20, evict }, func(w *world) {
+					m := w.machines[0]
+					for n := range 160 {
+						put, take := w.pageDecision(0, "RPUSH", noise(n)), w.pageDecision(0, "LPOP")
+						if !queue {
+							put = gateway.Op{Kind: gateway.Set, Keys: page(n), Value: []byte(noise(n)), Plain: true}
+							take = unnamed(w.pageDecision(n, "GETDEL"))
+						}
+						w.squeezed = true
+						if err := w.attempt(m, put).Err; queue && errors.Is(err, gateway.ErrLongReply) {
+							break
+						} else if err != nil {
+							w.failf("job %d got %v", n, err)
+						}
+						w.expectPage(m, take, n)
+					}
+					w.squeezed = false
+					w.set(m, 0, newSession())
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}

@@ -3,18 +3,20 @@ package decider
 import (
 	"bytes"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
 
 // receiptFor returns what a call's receipt keeps of its reply, or else why there is no room for the call.
 // Receipts alone never fill a shard: their callers are refused first, unless they free something.
+// A pop is never refused, so it is the push that must wait for the memory of earlier pops.
 func (d *Decider) receiptFor(c *call, old, next *keycmd.State, changed bool, b *batch) (kept []byte, outcome wire.Outcome) {
 	switch {
 	case changed && frees(old, next):
 	case b.full && (changed || !keycmd.OnlyFrees(c.command())):
 		return nil, wire.Full
-	case d.Env.ReceiptsFull:
+	case d.Env.ReceiptsFull, d.Env.ReplyRoom >= nodeview.Crowding && len(next.Value)-len(old.Value) >= longReplyBytes:
 		return nil, wire.LongReply
 	}
 	if kept, fits := d.keep(c, len(old.Value)-len(next.Value), b); fits {

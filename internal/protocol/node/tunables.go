@@ -106,6 +106,8 @@ const (
 	// The long replies that decisions keep may take repliesShare, or else half of the room that data leaves.
 	// Those that replace data have no budget, unless they outgrow all that it may take, and spill spilledRepliesShare.
 	repliesShare, spilledRepliesShare = 8, 10
+	// They crowd a node from repliesPerRoom times the room that they leave, or from evictingRepliesShare.
+	repliesPerRoom, evictingRepliesShare = 2, 40
 	// Receipts may take receiptsPerRoom times the room that they leave to writes, or evictingReceiptsShare.
 	receiptsPerRoom, evictingReceiptsShare = 8, 70
 	// From settledShare all values do. Some room is left for deletes and changes of TTL.

@@ -12,11 +12,13 @@ import (
 // Room says how much of the budget for long replies is left.
 type Room uint8
 
-// LittleRoom is under half of it, and OverBudget none. With NoRoom, replies also overflow to disk.
+// LittleRoom is under half of it, and OverBudget none. Crowding replies would soon keep
+// writes out, and with NoRoom they overflow to disk.
 const (
 	AmpleRoom Room = iota
 	LittleRoom
 	OverBudget
+	Crowding
 	NoRoom
 )
 
