@@ -546,12 +546,12 @@ We also had the test of a broken stream in HTTP/1.0 wait for the bytes before th
 
 ## A check of the fixes after dfa2cb89
 
-The same model read the changes that others made to existing tests, up to d81cdb6c. Verdicts are from reading, unless they name a run. It did not review new tests.
+The same model read the changes that others made to existing tests, up to 786ba178. Verdicts are from reading, unless they name a run. It did not review new tests.
 
 | test | change | verdict |
 | --- | --- | --- |
 | `judgeRefusedErrand` | A sound node may [ask for a late write again](blind-writes-against-decisions.md), if some journal has a later write of its key. | **Weaker, with the behaviour.** Without it, 10 of 285 outages fail for an ordinary retry. It now excuses only a node's first request, and 1,767 outages pass. |
-| `TestDecisionsOutlastAWriteWhoseClientHadGivenUp`, `TestDecisionsThatAmendAValueOutlastAWriteFromAPause` | `TRYAGAIN` in place of `BADID`. | They follow that change. Slightly **weaker** while they take any `TRYAGAIN`; both pass with `ErrResend`. |
+| `TestDecisionsOutlastAWriteWhoseClientHadGivenUp`, `TestDecisionsThatAmendAValueOutlastAWriteFromAPause` | `TRYAGAIN` in place of `BADID`. | They follow that change. At first they took any `TRYAGAIN`, and now require that request. |
 | `beginBlind`, `orderMessages`, `Linearize` | Every acknowledged write is certain, a move of a home excuses no message, and deletes are ordered. | Stricter. A quarter of mixed keys now get the new calls in place of the old blind writes. |
 | `TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor` | The counter exists before the delete. | Follows a deliberate change. |
 | Six expected failures of `openorder_test.go` | Five are ordinary tests. The late commit is still expected to fail, with a `SET`, and its `DEL` must pass. | Stricter. |
@@ -564,4 +564,6 @@ The same model read the changes that others made to existing tests, up to d81cdb
 | Celery's retry | An answered decision is made anew, and one in doubt is not. | It replaces an expected failure, and follows a deliberate choice. |
 | Expected failures of the Go, Node.js and Python clients | Ordinary tests or stories take their places. A large response's is now one in many parts. | Stricter. |
 | Django's `cache` fixture, and the racing constants | Their clients fall back after 60 s. | The same assertions, but no longer with the default on a real cluster. |
+| `TestNoReaderSeesPartOfADeleteOfSeveralKeys` | It is expected to fail. | Its fix was taken out again. The test came with that fix. |
+| `deleteMixed` | A decision creates the key just afterwards. | Stricter. |
 | Three scripts of `test/known` | Removed as fixed. | Their successors were not run without the fixes. |
