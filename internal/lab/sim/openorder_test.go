@@ -6,7 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
 
-// This story of the order of a key's writes shows a bug that is still open; see open_test.go.
+// These stories of the order of a key's writes show bugs that are still open; see open_test.go.
 
 func TestASetThatCommitsAfterACutLeavesALaterHold(t *testing.T) {
 	expectFailure(t, "a write that commits late", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
@@ -15,5 +15,56 @@ func TestASetThatCommitsAfterACutLeavesALaterHold(t *testing.T) {
 		w.expectError(w.attempt(order[2], w.seatOp(gateway.Set, []byte("blind"))), gateway.ErrTryAgain)
 		w.expectReply(order[0], w.seatDecision("SET", "held", "NX"), "OK")
 		w.expectSeat("held")
+	})
+}
+
+func TestASetFromAnotherRegionLeavesALaterHold(t *testing.T) {
+	expectFailure(t, "a blind write that a decision missed", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			w.insist(far, w.seatOp(gateway.Set, []byte("blind")))
+			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+		})
+		w.expectSeat("held")
+	})
+}
+
+func TestAResendThatTheNetworkDelayedLeavesALaterIncrement(t *testing.T) {
+	expectFailure(t, "a delayed resend", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+		m, del := w.machines[0], w.seatOp(gateway.Del, nil)
+		w.runFor(200 * ms)
+		w.expectReply(m, w.seatDecision("INCR"), "1")
+		w.expectError(w.attempt(m, del), gateway.ErrResend)
+		w.runFor(10 * second)
+		w.expectReply(m, w.seatDecision("INCR"), "2")
+		w.attempt(m, del)
+		w.expectSeat("2")
+	})
+}
+
+func TestADecisionThatTheNetworkDelayedLeavesALaterOne(t *testing.T) {
+	expectFailure(t, "a delayed decision", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
+		w.runFor(second)
+		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
+		w.attempt(m, delayed)
+		w.expectSeat("later")
+	})
+}
+
+func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T) {
+	expectFailure(t, "an atomic delete that crosses a hold", "the holder read", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		far, write := w.regions[1], gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
+		var held *gateway.Op
+		w.across(func(home, _ *machine) {
+			acknowledged := false
+			write.Done = func(op *gateway.Op) {
+				acknowledged = op.Err == nil
+				w.cutPipes(second, pipesBetween(far[:1], w.machines)...)
+			}
+			far[0].submit(&write)
+			w.stepUntil("the write", func() bool { return acknowledged })
+			held = w.insist(home, w.seatDecision("SET", "held", "NX"))
+		})
+		w.expectHeldThroughout(held, far[1:])
 	})
 }
