@@ -41,8 +41,8 @@ Seven first tries were wrong:
 
 - A replica judged a write only against its key's highest record. One that had the mend, but no view with it yet, showed the delete.
 - A replica gave up waiting for the mend by the purge line, which an import or one dead node holds back.
-- A key's history did not tell whether a replaced write was a message's, so two messages counted as an ordinary write and a message. It now keeps its highest ordinary write.
-- The notes were only in memory. A replica that starts now finds them in its logs.
+- A key's history did not tell whether a replaced write was a message's, so two messages counted as an ordinary write and a message. It now keeps its highest ordinary write. Seed 88500509 of f11cfbd8 had lost a hold to two messages.
+- The notes were only in memory. A replica that starts now finds them in its logs. In seed 309128 of dfa2cb89, every node had crashed as a message crossed.
 - A new home that still waited for a release could not mend, and its replicas outbid each other without end. The simulator found that. They now wait.
 - A delete that moved to disk before its mend passed for mended. An independent model lost half of 20,000 holds that way, after a cut. Reading them all back in each tick then stalled the home, so a shard now tends 16 in a tick. Other regions wait longer for each that they have.
 - A delete whose ID led the clock was not overruled. It now is, and the mend waits until the clock has passed it.
@@ -55,9 +55,10 @@ Seven first tries were wrong:
 
 ## What is left
 
-- A `SET` that a replica logged in time, and that commits after a cut, replaces the decisions that missed it. So does a `DEL` of a value that was there. Overruling it would lose it if its client had sent it again, since every copy has the same version. Withdrawing the entry needs the word of both peers, and was not built. `TestASetThatCommitsAfterACutLeavesALaterHold` is expected to fail.
+- A `SET` that a replica logged in time, and that commits after a cut, replaces the decisions that missed it. So does a `DEL` of a value that was there. Overruling it would lose it if its client had sent it again, since every copy has the same version. Withdrawing the entry needs the word of both peers, and was not built.
 - An overruled write still wins if an ordinary write lies between it and the result, or if the deciding replica got both by a copy.
 - A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too.
+- A decision that the network has delayed still runs over later decisions.
 - A reader may briefly see an atomic write's delete before the result that overrules it.
 
 ## Cost
@@ -71,4 +72,4 @@ Seven first tries were wrong:
 
 ## Tests
 
-`overruled_test.go` in the simulator has a story for each. Its oracle now forbids a delete to erase a value that was created later, a delayed write to erase later decisions, and a holder to read an earlier message. `cmd/mutants` takes out each rule.
+`overruled_test.go` in the simulator has a story for each. Its oracle now forbids a delete to erase a value that was created later, a delayed write to erase later decisions, and a holder to read an earlier message. With each of those rules taken out, 1, 24 and 2 of 2,500 schedules fail. `cmd/mutants` has them too, and `openorder_test.go` shows most of what is left as expected failures.

@@ -30,7 +30,7 @@ var mutants = []mutant{
 		"closed := d.Replica.Highest(d.claimKey); closed.Version, closed.History = t.ballot.Plus(t.proposals), nil; " +
 		"d.log(d.proposalKey, closed, &wire.Proposal{Succession: t.last.Succession}, stamp.Vector{}); d.publish()"},
 	{"receiptsFirst", turn, logsAll, "defer " + logsAll},
-	{"noOverlay", cell, "own != nil &&", "false &&"},
+	{"noOverlay", cell, "own != nil && mvcc.Beats", "false && mvcc.Beats"},
 
 	{"answerAlone", batch, "if c.writes {\n\t\tkept", "if changed {\n\t\tkept"},
 	{"shortReceipts", decider, "d.Env.Now-d.Env.Tuning.Grace,", "d.Env.Now-d.Env.Tuning.Grace/8,"},
@@ -64,7 +64,7 @@ var mutants = []mutant{
 	{"noLift", place, "lift := b.Since - grace + 1", "lift := stamp.Time(0)"},
 	{"liftOverMarks", place, "if len(marks) > 0 {", "if false {"},
 
-	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String &&", "case found.Type == table.Types &&"},
+	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String && c.retiming", "case found.Type == table.Types && c.retiming"},
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
 	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
 	{"noTombstone", batch, "; changed || cell.unsure {", "; changed {"},
