@@ -29,6 +29,10 @@ Storing the value anyway would be wrong if it was the `Set` of a row that the da
 
 It answers 0, and the row later comes with its own deadline. The caller was told that no TTL was set, and the result is that of Redis when a `SET` follows. To do otherwise, the `EXPIRE` would have to leave a record that either drops the row or gives it a TTL that was refused. Nothing was changed.
 
+## A mistake in the fix
+
+A second model found that the read in the home was made for skipped rows too. A decision that finds a tombstone leaves its own, so a key that a client had deleted looked decided, and the restore failed. Only keys that had no history are now read there (`TestARestoreOutsideTheHomeDecidesNoKey`).
+
 **Cost.** Outside the home, each batch of 512 rows takes a round trip there, and the restore fails if the home stays out of reach for a minute.
 
 **Tests.** `TestARestoredValueBeatsAFillThatMissedItHoweverFarThatReplicaHasPurged`, `TestARestoreNamesTheValuesWhoseLoadsFoundNoRow` and `TestARestoreNamesARowThatADecisionInAnotherRegionMissed` each fail without their fix. The finder's script went from 45 misses of 60 to none. A test of the first race on real processes passed without the fix too, since the purge lines fell the other way, and was dropped.

@@ -383,7 +383,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [an-era-ahead-of-its-loss](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
 | [a-restore-beside-loads](a-restore-beside-loads.md) | values that a restore lost, though it succeeded | fixed |
 | [what-stock-clients-send-again](what-stock-clients-send-again.md) | pipelines that counted twice at a node that was cut off or drained | fixed, but for old redis-py and some pipelines |
-| [gaps-in-the-tools](gaps-in-the-tools.md) | an upgrade that kept memory, a retirement into a halt, a slow migration, and new peer ports | fixed; three others are open |
+| [gaps-in-the-tools](gaps-in-the-tools.md) | an upgrade that kept memory, a retirement into a halt, a slow migration, and new peer ports | fixed; four others are open |
 | [blind-writes-against-decisions](blind-writes-against-decisions.md) | late and crossing writes that erased decisions, and retries that were refused for good | fixed, but for a late commit; one part cannot be |
 | [a-write-as-its-id-lapses](a-write-as-its-id-lapses.md) | an acknowledged write that a decision beat | fixed |
 | [writes-with-no-version-to-pass](writes-with-no-version-to-pass.md) | an unanswered first call, or a write behind a sync, that beat a later write | fixed |

@@ -8,7 +8,6 @@
 | A planned retirement moved the home into a region that had been restored, and every decision halted. | The check looked only at halts that status shows, and a region that is no home shows none. | It looks at every halt of the heir. | A cluster that makes no decisions may need `home resume` before a retirement. | `TestRetirementMovesNoHomeIntoAHalt` |
 | A migration of 3,400 hashes and 400 strings, 10 ms away, failed with `BADID`. | A batch took its strings' tickets, and then copied its collections one at a time for over a minute. | Strings come first. | None. | `TestNoStringWaitsForTheCollectionsOfItsPage` |
 | `restart --together` with every `peer-listen` changed stopped the cluster for good. | The checks passed, since the old processes answered at `join`. Then no node found another. | With `--together`, a node refuses any change of that address. | Such a change needs a restart in turn. | `TestRestartChecksTheBinaryAndSettings` |
-| A migration brought back a member that a client had removed, and failed. | The `SREM` found no key here, so the copy's `WATCH` held. Only a copy that lacked entries was made again. | So is any collection that is still just as it was copied. | 8 B for each collection. | `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay` |
 
 ## Not fixed
 
@@ -17,3 +16,5 @@
 **`import --from --overwrite` stops at a string of over 1 MiB whose key a decision has touched here.** Only a decision can replace such a key without undoing a newer write, and its values are smaller. Not tried. `TestAMigrationOverwritesADecidedKeyWithALargeString` shows it.
 
 **A home that has left a region of copies does not name its halt.** It knows of other regions' losses, but not that one started from copies. Not tried. `TestAHomeThatLeftARegionOfCopiesNamesItsHalt` shows it.
+
+**A migration brings back a member that a client has just removed, names the key, and fails.** The `SREM` finds no key here, so the copy's `WATCH` holds. Copying again any collection that was still just as it had been copied fixed that. But a second model then showed that this overtook commands on their way between the caches, so `RPUSH` and `LPOP` were made twice. That is worse, so it was taken out. `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay` shows the bug.

@@ -76,6 +76,22 @@ func TestARestoreNamesARowThatADecisionInAnotherRegionMissed(t *testing.T) {
 	cluster.Fault("heal")
 }
 
+func TestARestoreOutsideTheHomeDecidesNoKey(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	west, client := resptest.Dial(t, cluster.Node("us-west-1").Addr), caller{t: t, token: "new"}
+	for _, key := range []string{"code", "sold"} {
+		client.call(west, "WP.DEL", key, "TOKEN", "ID")
+	}
+	cluster.AwaitVisible(t, client.token)
+	wantOutput(t, "2 cached, 2 skipped", "import", "--dir", cluster.Dir(), "--region", "us-west", fileOf(t,
+		`{"key":"code","kind":"written","value":"4711"}`, `{"key":"sold","type":"string","value":"7"}`,
+		`{"key":"flag","kind":"written","value":"on"}`, `{"key":"fare","kind":"loaded","value":"399"}`, `{"exported":4}`))
+	client.call(west, "WP.SYNC", "TOKEN", "ALL")
+	cluster.AwaitVisible(t, client.token)
+	west.Expect("WP.EXPORT code sold flag fare", "*[:-2 :-2 :-1 :-1 :0 :0 $written $loaded _ _ $on $399]")
+}
+
 func TestARowThatHasExpiredHidesTheRowsThatItBeats(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})

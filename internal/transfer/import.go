@@ -24,7 +24,8 @@ type importer struct {
 	// closed has the keys that take no later row, though the cluster could not tell: the first had expired, or was decided.
 	closed sync.Map
 	// check, unless nil, is given each batch's rows once they are sent, but for those that a decision has stored.
-	check func(context.Context, *region, []*Row) error
+	// Unused are the keys among them that had no history in the region.
+	check func(ctx context.Context, r *region, rows []*Row, unused []string) error
 }
 
 func (m *importer) run(ctx context.Context, rows iter.Seq2[Row, error]) error {
@@ -71,7 +72,7 @@ func (m *importer) expiredLast(rows iter.Seq2[Row, error]) iter.Seq2[Row, error]
 func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	var left Totals
 	var rows, doubtful []*Row
-	var generations []string
+	var generations, unused []string
 	var commands [][]string
 	for i := range batch {
 		row := &batch[i]
@@ -87,10 +88,15 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 			left.Skipped++
 		case row.Kind == Decided:
 			m.closed.Store(row.Key, nil)
-			if stored, err := m.loadDecided(ctx, r, row); err != nil {
+			stored, wasUnused, err := m.loadDecided(ctx, r, row)
+			if err != nil {
 				return err
-			} else if !stored {
+			}
+			if !stored {
 				doubtful = append(doubtful, row)
+			}
+			if !stored && wasUnused {
+				unused = append(unused, row.Key)
 			}
 		default:
 			rows, generations = append(rows, row), append(generations, generation)
@@ -106,6 +112,9 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 		switch found := &lookups[i]; {
 		case found.ticket != "":
 			commands = append(commands, m.fillCommand(row, generations[i], found, ofAnyAge))
+			if !m.expired(row) {
+				unused = append(unused, row.Key)
+			}
 		case found.found && found.value == generations[i]+string(row.Value):
 			left.Cached++
 		default:
@@ -117,21 +126,21 @@ func (m *importer) load(ctx context.Context, r *region, batch []Row) error {
 	if m.count(done); err != nil || m.check == nil {
 		return err
 	}
-	return m.check(ctx, r, append(doubtful, rows...))
+	return m.check(ctx, r, append(doubtful, rows...), unused)
 }
 
-// loadDecided reports whether the row was stored, or has expired.
-func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) (bool, error) {
+// loadDecided reports whether the row was stored, or has expired, and whether its key had no history here.
+func (m *importer) loadDecided(ctx context.Context, r *region, row *Row) (stored, unused bool, err error) {
 	done, err := m.putIfUnchanged(ctx, r, row.Key, func(token string) (*Row, error) {
 		lookups, err := r.lookUp(ctx, [][]string{{"WP.LOAD", row.Key, token, "UNUSED"}})
-		if err == nil && lookups[0].ticket == "" {
-			return nil, nil
+		if unused = err == nil && lookups[0].ticket != ""; !unused {
+			return nil, err
 		}
-		return row, err
+		return row, nil
 	}, "NX")
 	if err == nil && done == (Totals{}) {
 		done.Skipped++
 	}
 	m.count(done)
-	return done.Skipped == 0, err
+	return done.Skipped == 0, unused, err
 }

@@ -3,22 +3,7 @@ package transfer
 import (
 	"context"
 	"crypto/rand"
-	"slices"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
-
-// mayMend is mendable, for which a collection that is still just as it was copied counts as overwritten.
-// A command that removes an entry changes nothing while its key is absent here, so that copy may be outdated.
-func (m *migration) mayMend(p *pair) bool {
-	untouched := false
-	if p.copied && p.ours.hasValue() {
-		_, untouched = slices.BinarySearch(m.collections, p.ours.digest())
-	}
-	return p.mendable(m.plan.Overwrite || untouched)
-}
-
-func (row *Row) digest() uint64 { return keyspace.Hash([]byte(row.Key)) + 31*keyspace.Hash(row.Value) }
 
 // mend stores the source's state of a key, if it still differs and may be mended. It looks at the key
 // again once it holds a watch or a ticket, so that no change since then is replaced.
@@ -31,7 +16,7 @@ func (m *migration) mend(ctx context.Context, r *region, seen *pair) (err error)
 	}
 	confirm := func(byDecision bool) (bool, error) {
 		err := m.look(ctx, r, []*pair{&p})
-		return err == nil && !p.agrees(m.now()) && m.mayMend(&p) && decided() == byDecision, err
+		return err == nil && !p.agrees(m.now()) && p.mendable(m.plan.Overwrite) && decided() == byDecision, err
 	}
 	var done Totals
 	if decided() {

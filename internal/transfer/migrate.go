@@ -47,7 +47,7 @@ func (l *Loader) Migrate(ctx context.Context, plan Migration) error {
 				return fmt.Errorf("keys are copied in their home: %w", err)
 			}
 			l.turnTo(opts)
-			m.home, m.copied, m.collections, m.suspects = opts, nil, nil, map[string]suspicion{}
+			m.home, m.copied, m.suspects = opts, nil, map[string]suspicion{}
 			if err := m.eachBatch(ctx, m.copy); err != nil {
 				return err
 			}
@@ -98,8 +98,7 @@ type migration struct {
 	// The rest is guarded by the Loader's mu while the lanes work.
 
 	// copied has the hashes of the keys that it has stored, in order once they are all there.
-	// Collections likewise has the digests of those that are no strings.
-	copied, collections []uint64
+	copied []uint64
 	// suspects are to be compared again, and unsettled says that one of them has changed in this round.
 	suspects  map[string]suspicion
 	unsettled bool
@@ -186,17 +185,8 @@ func (c *batchCopy) copyOnce(ctx context.Context, loads [][]string, try int) (ag
 		again = append(again, cancelled...)
 		return err
 	}, func(key string) error {
-		var row *Row
-		done, err := c.putIfUnchanged(ctx, c.r, key, func(string) (_ *Row, err error) {
-			row, err = c.from.readCollection(ctx, key)
-			return row, err
-		}, "NX")
+		done, err := c.putIfUnchanged(ctx, c.r, key, func(string) (*Row, error) { return c.from.readCollection(ctx, key) }, "NX")
 		c.pairs[key].copied, c.pairs[key].skipped = done.Cached > 0, done.Skipped > 0
-		if done.Cached > 0 {
-			c.mu.Lock()
-			c.collections = append(c.collections, row.digest())
-			c.mu.Unlock()
-		}
 		c.count(done)
 		return err
 	})

@@ -39,12 +39,12 @@ type restoreCheck struct {
 	filled []uint64
 }
 
-func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row) error {
+func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row, unused []string) error {
 	keys, rowOf := make([]string, len(rows)), make(map[string]*Row, len(rows))
 	for i, row := range rows {
 		keys[i], rowOf[row.Key] = row.Key, row
 	}
-	if err := c.hearHomes(ctx, r, keys); err != nil {
+	if err := c.hearHomes(ctx, r, unused); err != nil {
 		return err
 	}
 	return r.dump(ctx, keys, func(page []Row) error {
@@ -71,6 +71,7 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row) err
 
 // hearHomes has r's reads reflect every decision that missed the row of one of the keys. It reads each in its
 // home, unless that is r, with a token that covers the row. So any later decision builds on that.
+// The keys must not have ended, since a decision that finds a tombstone leaves one of its own.
 func (c *restoreCheck) hearHomes(ctx context.Context, r *region, keys []string) error {
 	var reads [][]string
 	for _, key := range keys {

@@ -67,7 +67,7 @@ func (m *migration) settle(ctx context.Context, r *region, pairs []*pair, mends 
 		var again []*pair
 		for i, p := range pairs {
 			leftOut := m.source.leftOut.has(p.key)
-			mendable := mends && !leftOut && m.mayMend(p)
+			mendable := mends && !leftOut && p.mendable(m.plan.Overwrite)
 			still := !first && !mendable && alike(p.ours, before[i].ours) && alike(p.theirs, before[i].theirs)
 			if p.stood++; !still {
 				p.changes, p.changedAt, p.stood, pause = p.changes+1, time.Now(), 0, lookPause
@@ -120,7 +120,6 @@ func (m *migration) suspect(p *pair, how difference) {
 // verify makes the rounds that follow the copy of a home's keys.
 func (m *migration) verify(ctx context.Context, v *verdict) error {
 	slices.Sort(m.copied)
-	slices.Sort(m.collections)
 	for round := 1; round == 1 || m.unsettled && round <= maxRounds; round++ {
 		synced, err := m.awaitRegions(ctx)
 		if err != nil {
