@@ -2,7 +2,7 @@
 
 **Found by** an independent model testing the operator's tools; see [the first attempt](tokens-that-nobody-can-cover.md#connections-that-stream).
 
-**How it showed.** Beside 600 connections that pipelined `COMMAND`, one `GET` took 7.9 s. Beside long `SMISMEMBER`s it took 9 s, and 58 once those waited for room.
+**How it showed.** Beside 600 connections that pipelined `COMMAND`, one `GET` took 7.9 s. Beside long `SMISMEMBER`s it took 9 s.
 
 **Cause.** Go lets each goroutine run for 10 ms, and reads sockets only when none can run, or every 10 ms. A read needs several goroutines in turn, and each waits behind the whole crowd. The first attempt had connections queue only between inputs, and yield rather than wait for the poller.
 

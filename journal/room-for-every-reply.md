@@ -7,7 +7,6 @@
 | `WP.DO GET` of 1 MB, pipelined | over the bound | 135 to 148 MiB | A decision's reply was made before anybody knew its size. |
 | `HMGET` of one field 200 times, in `MULTI` | over the bound | 113 to 124 | Room was reserved for the value, and not for the reply. |
 | `EVAL` with no key that returns 2 MB | 358* | 114 | The same, and any number of scripts ran at once. |
-| `SMISMEMBER`, `SADD` or `MGET` of thousands of arguments | 270 to 326* | 153 to 202 | A command counted only until it had all arrived. |
 
 \* With the first two fixes in place. There were one to three runs of each, on a busy machine.
 
@@ -19,7 +18,7 @@
 
 **Reads.** A command's reply is measured before it is encoded. A long one waits for room, and the command runs again. A read that holds values gives them up before it waits, or all readers might wait for each other.
 
-**Commands.** One of over 256 KiB, counting 256 bytes for each argument, takes part of a budget until it is answered. Its wait counts as time in a queue, so a plain write that has waited undoes nothing.
+**Commands: tried and taken out.** Calls with thousands of arguments took 270 to 326 MiB, since a command counts only until it has all arrived. A budget for those of over 256 KiB, held until they were answered, brought that to 153 to 202. But an independent model testing it found that one client which stopped reading kept the whole budget, and got every other's large commands `BUSY` for 30 s. A charge would have to be given up whenever its connection waits for its client.
 
 **A wrong guess.** With those in place `WP.DO` still reached 318 MiB. Output buffers grew to megabytes, went back to the pool, and were handed to connections with little to say. Replies are now queued in chunks.
 
@@ -27,6 +26,6 @@
 
 **Cost.** When more than two decisions are under way on a node, one with a reply of over 64 KiB takes a second trip to its home. With hundreds under way that is from 16 KiB. While unread replies are over their budget, pipelines are kept short.
 
-**What is left.** A write by `WP.DO` with `ID *` reserves nothing for its reply. A connection that waits for its client keeps its input buffer, which is twice its largest command. `large_commands_pass_the_memory_bound.py` shows it. Hundreds of connections that pipeline reads of large values, or commands of 20,000 arguments, and do not read, reached about 200 MiB.
+**What is left.** A write by `WP.DO` with `ID *` reserves nothing for its reply. A connection that waits for its client keeps its input buffer, which is twice its largest command. `large_commands_pass_the_memory_bound.py` shows it. Hundreds of connections that pipeline reads of large values, and do not read, reached about 200 MiB. Large commands have no budget, as above.
 
-**Tests.** `TestNoCommandMakesALongReplyWithoutRoom` takes all the room and calls every command that can have a long reply. `TestEveryCommandSaysHowLongItsReplyMayBe` fails for a command that it does not know. Also `TestADecisionThatAsksForRoomGetsIt`, `TestAWriteWithoutAnIDIsNotSentBackForRoom`, `TestNoCommandTakesMuchForEachArgument` and `TestALargeCommandWaitsForRoomAndASmallOneDoesNot`.
+**Tests.** `TestNoCommandMakesALongReplyWithoutRoom` takes all the room and calls every command that can have a long reply. `TestEveryCommandSaysHowLongItsReplyMayBe` fails for a command that it does not know. Also `TestADecisionThatAsksForRoomGetsIt`, `TestAWriteWithoutAnIDIsNotSentBackForRoom`, and `TestNoCommandTakesMuchForEachArgument`.

@@ -27,7 +27,9 @@ type slice struct {
 // beginSlice precedes the work on some input.
 func (c *conn) beginSlice(bytes int) {
 	if c.slice = (slice{began: c.stopwatch.lap}); bytes >= busyInputBytes {
-		c.dropLongArgs()
+		if cap(c.args) > maxKeptArgs {
+			c.args = nil
+		}
 		c.giveWay()
 	}
 }

@@ -21,6 +21,6 @@
 //	who may do what          access, scopes
 //	arguments and errors     args, refusals, failures, cutoff, drained
 //	limits and overload      budget, input, overload, watch, workspace, maxclients, turns, vain, crowdline, tunables
-//	room for what is large   large, largecommands, outcomes, decidedroom
+//	room for what is large   large, outcomes, decidedroom
 //	writes without an ID     arrival, resend, resentpipeline, resentread, writeorder
 package server

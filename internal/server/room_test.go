@@ -111,11 +111,7 @@ func (c *longCall) run() (reply string) {
 
 func (r *rig) expectNothingHeld() {
 	hosttest.Eventually(r.t, "all room is given back", func() bool {
-		free := r.inHand.TryAcquire(r.inHandLimit)
-		if free {
-			r.inHand.Release(r.inHandLimit)
-		}
-		return free && r.unread.Load() == 0 && r.decided.Load() == 0 && r.allowed.Load() == 0 && r.crowd.busy.Load() == 0
+		return r.unread.Load() == 0 && r.decided.Load() == 0 && r.allowed.Load() == 0 && r.crowd.busy.Load() == 0
 	})
 }
 
@@ -196,22 +192,6 @@ func TestNoCommandTakesMuchForEachArgument(t *testing.T) {
 		if took := after.TotalAlloc - before.TotalAlloc; took > mostEach*args {
 			t.Errorf("%s allocated %d KiB, and gave %.40s", name, took>>10, resptest.Text(reply))
 		}
-	}
-	r.expectNothingHeld()
-}
-
-func TestALargeCommandWaitsForRoomAndASmallOneDoesNot(t *testing.T) {
-	r := start(t)
-	large, small := r.dial(), r.dial()
-	if !r.inHand.TryAcquire(r.inHandLimit) {
-		t.Fatal("the room is in use")
-	}
-	large.Send(string(resp.AppendCommand(nil, "SET", "page", strings.Repeat("v", largeCommandBytes))))
-	small.Expect("SET fare 399", "+OK")
-	small.Expect("EXISTS page", ":0")
-	r.inHand.Release(r.inHandLimit)
-	if reply := resptest.Text(large.Reply()); reply != "+OK" && !ranOutOfTime(reply) && !strings.HasPrefix(reply, "-BUSY") {
-		t.Errorf("it got %s", reply)
 	}
 	r.expectNothingHeld()
 }

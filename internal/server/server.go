@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/protocol/script"
@@ -51,9 +49,6 @@ type Server struct {
 	// free turns to fetch large ones.
 	allowed budget
 	pieces  chan *socket.Poller
-	// inHand is the budget of large commands, which is inHandLimit.
-	inHand      *semaphore.Weighted
-	inHandLimit int64
 	// decided is the room that decisions have taken for long replies.
 	decided atomic.Int64
 	// handshakes has one line for every two threads.
@@ -86,8 +81,6 @@ func New(cfg Config) *Server {
 	}
 	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
 	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
-	s.inHandLimit = max(cfg.MemoryLimit/inHandShare, minInHandBytes)
-	s.inHand = semaphore.NewWeighted(s.inHandLimit)
 	s.handshakes = make([]socket.Turns, (threads.Most()+1)/2)
 	for i := range s.handshakes {
 		s.handshakes[i].CatchUp = handshakesInARow

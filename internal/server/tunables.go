@@ -55,10 +55,6 @@ const (
 	// of the memory limit, within these bounds. The largest command must fit.
 	minBudgetBytes = resp.MaxCommandBytes
 	maxBudgetBytes = 256 << 20
-	// A command is large if its text, and argumentBytes for each argument, pass largeCommandBytes. Together
-	// those that run may come to one part in inHandShare of the memory limit, or minInHandBytes.
-	argumentBytes, largeCommandBytes = 256, 256 << 10
-	inHandShare, minInHandBytes      = 8, 16 << 20
 	// maxUnauthenticatedBytes bounds a command that comes before AUTH.
 	maxUnauthenticatedBytes = 16 << 10
 	// A connection is closed if it takes longer than these to authenticate, or
@@ -154,6 +150,8 @@ const (
 const (
 	// A connection is busy if its input has busyInputBytes, or takes over sliceTime. From busyCrowd, they take turns.
 	busyInputBytes, sliceTime, busyCrowd = 8 << 10, 250 * time.Microsecond, 16
+	// An argument takes about as long as argumentBytes of input. A waiting connection keeps room for maxKeptArgs.
+	argumentBytes, maxKeptArgs = 256, 1024
 )
 
 // New connections.
