@@ -289,7 +289,10 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | fixed by one flight, and copies of what TCP has not delivered |
 | [logs-that-nobody-reads](logs-that-nobody-reads.md) | nodes that their logs' reader blocked or ended | fixed |
 | [getex-read-before-it-had-room](getex-read-before-it-had-room.md) | a crowd of `GETEX` passed the bound on memory | fixed |
-| [large-collections-read-together](large-collections-read-together.md) | memory that readers of one hash took | open: decisions, and repeated fields |
+| [large-collections-read-together](large-collections-read-together.md) | memory that readers of one hash took | fixed |
+| [room-for-every-reply](room-for-every-reply.md) | replies and commands that no budget counted | open: large commands, and input buffers |
+| [a-crowd-of-busy-connections](a-crowd-of-busy-connections.md) | reads that waited seconds behind pipelines | open: plain `SET`s, and scripts |
+| [bounds-that-stay-open](bounds-that-stay-open.md) | seven bounds of memory, disk and time | open |
 | [no-headroom-in-an-overfull-shard](no-headroom-in-an-overfull-shard.md) | holds that could not be released | fixed |
 | [keys-that-wait-on-disk](keys-that-wait-on-disk.md) | empty values, and a page of `SCAN` with no bound | fixed |
 | [keys-with-a-byte-order-mark](keys-with-a-byte-order-mark.md) | a removed user still logged in | fixed |
