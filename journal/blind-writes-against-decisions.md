@@ -57,7 +57,7 @@ Seven first tries were wrong:
 
 - A `SET` that a replica logged in time, and that commits after a cut, replaces the decisions that missed it. So does a `DEL` of a value that was there. Overruling it would lose it if its client had sent it again, since every copy has the same version. Withdrawing the entry needs the word of both peers, and was not built.
 - An overruled write still wins if an ordinary write lies between it and the result, or if the deciding replica got both by a copy.
-- A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too.
+- A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too, but the result has read neither. Seed 53400714 of 8a331805 shows it.
 - A decision that the network has delayed still runs over later decisions.
 - A reader may briefly see an atomic write's delete before the result that overrules it.
 

@@ -68,3 +68,18 @@ func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T
 		w.expectHeldThroughout(held, far[1:])
 	})
 }
+
+func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
+	expectFailure(t, "a write that arrives after a mend", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		var slow gateway.Op
+		w.across(func(home, far *machine) {
+			slow = w.seatOp(gateway.Set, []byte("slow"))
+			w.runFor(10 * ms)
+			w.insist(far, asStep(blindWrites["a delete"], w.stampAt(far), 0))
+			w.expectReply(home, w.seatDecision("INCR"), "1")
+		})
+		w.runFor(second)
+		w.insist(w.regions[0][0], slow)
+		w.expectSeat("slow")
+	})
+}
