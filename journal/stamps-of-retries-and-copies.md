@@ -8,9 +8,11 @@ A retry is a new message, so a decision whose reply was lost was made again unde
 
 To keep the stamp for every retry would break two things that work. A task that retries until a hold is free would get its first refusal each time. And Celery's default delay is three minutes, so every write with the ID would get `BADID`.
 
-So a retry keeps the stamp only while one of its decisions is in doubt. The client notes that by stamp, in whatever session or thread the call is made. The header `waypoint-in-doubt` takes it to the retry, which may fail before it reaches the decision. A call that no server can have received leaves no doubt.
+So only a decision that is in doubt keeps its stamp. The client notes those in whatever session or thread the call is made. The header `waypoint-in-doubt` takes them to the retry, which may fail before it reaches them. A call that no server can have received leaves no doubt.
 
-**Cost.** Such a retry gets `BADID` if it runs over 60 s after the first sending, as a redelivery does. A retry after an answered decision still makes a new one.
+At first one doubt kept the stamp for the whole task. An independent model showed that a retry then got True for a hold that the task had since released. For the same reason, a later write of the key in the same session ends the doubt.
+
+**Cost.** Such a decision gets `BADID` if it is retried over 60 s after the first sending, as in a redelivery. A retry still makes anew a decision that was answered, or whose key the task went on to write.
 
 ## A chord's callback took its parent's stamp
 
@@ -20,4 +22,4 @@ The parent's headers were put on the callback, and a branch sent that. Only the 
 
 This was a regression of [the fix for copied stamps](a-message-with-two-stamps.md). `none` now has a time, and voids only the stamps up to it. Go takes that from the copies that it sees. Python sees none, so it takes the cluster's time as the call began, plus half a second. For that, a client reads the time at least every ten minutes. One that has not still voids every stamp, since a wall clock could bring the lost writes back.
 
-**Tests.** `test_retry_decides_anew_only_once_nothing_is_in_doubt`, `test_tasks_that_others_send_with_a_parents_headers_have_stamps_of_their_own`, the conformance story "a missing stamp voids no later one", `test_missing_stamp_voids_earlier_stamps_and_no_later_one` and `TestMessageThatLeavesUnstampedVoidsOnlyTheStampsThatItCopied`.
+**Tests.** `test_retry_decides_anew_only_once_nothing_is_in_doubt`, `test_retry_believes_no_hold_that_its_task_has_released`, `test_tasks_that_others_send_with_a_parents_headers_have_stamps_of_their_own`, the conformance story "a missing stamp voids no later one", `test_missing_stamp_voids_earlier_stamps_and_no_later_one` and `TestMessageThatLeavesUnstampedVoidsOnlyTheStampsThatItCopied`.

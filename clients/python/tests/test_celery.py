@@ -65,6 +65,26 @@ def count_and_retry(task: Any, key: str, attempts: list[str]) -> int:
 
 
 @app.task(bind=True)
+def hold_and_retry(task: Any, key: str, lost: str) -> bool:
+    async def lose(words: Any, *rest: Any) -> Any:
+        reply = await run(words, *rest)
+        if words[1].startswith(lost.encode()) and not task.request.retries:
+            raise WaypointError("TRYAGAIN", "the reply was lost")
+        return reply
+
+    run, held = cache._commands.run, False
+    with pytest.MonkeyPatch.context() as patch, suppress(WaypointError):
+        patch.setattr(cache._commands, "run", lose)
+        held = cache.set_if_absent(f"hold {key}", "ada", write_id=MessageId(task.request.headers, step=0))
+        cache.incr(f"count {key}", write_id=MessageId(task.request.headers, step=1))
+    if task.request.retries:
+        return held
+    cache.compare_and_delete(f"hold {key}", "ada")
+    cache.using(Session()).set_if_absent(f"hold {key}", "a rival")
+    raise task.retry(countdown=0)
+
+
+@app.task(bind=True)
 def stamps(task: Any, earlier: list[str]) -> list[str]:
     seen = [*earlier, task.request.headers["waypoint-message"]]
     if not earlier:
@@ -234,3 +254,11 @@ def test_tasks_that_others_send_with_a_parents_headers_have_stamps_of_their_own(
     with Session():
         parents, *tasks = outcome(forward_through_others.delay())
     assert len({parents, *(outcome(app.AsyncResult(task))[1] for task in tasks)}) == 3
+
+
+@pytest.mark.usefixtures("fake")
+@pytest.mark.parametrize("lost", ["hold", "count"])
+def test_retry_believes_no_hold_that_its_task_has_released(lost: str) -> None:
+    with Session():
+        assert outcome(hold_and_retry.delay(lost, lost)) is False
+        assert cache.do(f"count {lost}", "GET") == b"1"

@@ -9,7 +9,7 @@ from typing import Any
 
 from . import _undecided
 from ._bypass import Fallbacks
-from ._doubt import denies_write
+from ._doubt import WRITES, denies_write
 from ._group import group_key
 from ._io import Word
 from ._lease import Renewer
@@ -262,9 +262,11 @@ class Commands:
         session._last_client = self
         try:
             if words[0] == "WP.DO" and not write:  # it has a message's ID
-                with _undecided.noted(words):
-                    reply = await self.run(words, write, patience)
+                with _undecided.noted(session, words) as identified:
+                    reply = await self.run(identified, write, patience)
             else:
+                if session._doubted and words[0] in WRITES:
+                    _undecided.supersede(session, words)
                 reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]
             self._merger.last_token = token = token.decode()

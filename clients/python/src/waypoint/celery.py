@@ -4,8 +4,8 @@ A task whose message has no token runs without a session, so its cache calls fai
 stale data. Celery starts a chord's callback, and any error handler, from one task whose token may lack the writes of
 others. So those sync with every region before their first cache call.
 
-A retry is a new message, so it may try again for a hold that was taken. But while a decision with the task's
-`MessageId` is in doubt, it keeps the task's stamp, and so gets the first replies as a redelivery does.
+A retry is a new message, and makes its decisions anew. But one with the task's `MessageId` that got no answer keeps
+its ID, and so is not made twice.
 """
 
 import functools
@@ -64,9 +64,8 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
     _drop(_OWNER_HEADER, headers)
     _drop(_DOUBTS_HEADER, headers)
     if doubts := _doubts_for(headers):
-        _drop(MESSAGE_HEADER, headers)
-        headers |= {MESSAGE_HEADER: own_stamp(running), _DOUBTS_HEADER: ".".join(doubts)}
-    elif session and set(copies_of(MESSAGE_HEADER, headers.items())) <= copied:
+        headers[_DOUBTS_HEADER] = " ".join(f"{name}={stamp}" for name, stamp in doubts.items())
+    if session and set(copies_of(MESSAGE_HEADER, headers.items())) <= copied:
         _drop(MESSAGE_HEADER, headers)
         with suppress(WaypointError):  # tasks are sent while the cache is down too; only a MessageId then fails
             headers[MESSAGE_HEADER] = finish(stamped(session, _homes.blocking, quick=True))[MESSAGE_HEADER]
@@ -97,11 +96,16 @@ def _stamps_of(request: Any) -> list[str]:
     return copies_of(MESSAGE_HEADER, _fields_of(request))
 
 
-def _doubts_for(headers: dict[str, Any]) -> list[str]:
+def _doubts_for(headers: dict[str, Any]) -> dict[str, str]:
     """Those that a message takes over from the running task. A task that replaces that one has its ID too."""
     if not _is_retry(headers.get("id")) or headers.get("retries", 0) <= current_task.request.retries:
-        return []
-    return sorted(getattr(current_task.request, "waypoint_doubts", ()))
+        return {}
+    return dict(getattr(current_task.request, "waypoint_doubts", _inherited_by(current_task.request)))
+
+
+def _inherited_by(request: Any) -> dict[str, str]:
+    pairs = " ".join(copies_of(_DOUBTS_HEADER, _fields_of(request))).split()
+    return {name: stamp for name, _, stamp in (pair.partition("=") for pair in pairs)}
 
 
 def _covered_by(session: Session | None) -> list[str]:
@@ -128,8 +132,7 @@ def _enter(task: Any, **_: Any) -> None:
     task.request.waypoint_began_with = session.export().split(".") if session else []
     if stamp := own_stamp(_stamps_of(task.request)):
         task.request.waypoint_doubts = doubts = _undecided.follow(stamp)
-        for names in copies_of(_DOUBTS_HEADER, _fields_of(task.request)):
-            doubts.update(names.split("."))
+        doubts.update(_inherited_by(task.request))
     _scope.enter(_scope.prepare(task.request.waypoint_session))
 
 
