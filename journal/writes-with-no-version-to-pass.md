@@ -24,6 +24,6 @@ The client takes the cluster from its region's mark. A Python client now reads t
 | Fail the write | It breaks a program that exports the token and then awaits the write. |
 | **Stamp the write as the token leaves, as a message is stamped** | Chosen. That fixes its version, and the token passes it. |
 
-Such a write gets `STALE` if its sync shows a later write of its key. We looked for a way to call that a success, but a write from before the call can have a later version, by a fast clock. It gets `BADID` if its TTL ends before it leaves. A write that has nothing to wait for now leaves within the call, so the caller's next statement finds it under way.
+Such a write gets `STALE` if its sync shows a later write of its key. We looked for a way to call that a success, but a write from before the call can have a later version, by a fast clock. It gets `BADID` if its TTL ends before it leaves. Any other write now leaves within the call, so the caller's next statement finds it under way. At first it still waited for a merge of its session's branches. An independent model showed that later writes passed it there, and that stamping it gave awaited writes a needless `STALE`. So a write now carries up to 512 tokens unmerged.
 
 **Tests.** The conformance story "a write beats the session's first call, which had no answer", `test_write_beats_an_unanswered_first_call_through_a_slower_clock`, and the last cases of `order.test.ts`.

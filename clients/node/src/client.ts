@@ -321,9 +321,9 @@ export class Client extends Decisions {
     const earlier = written && session.unanswered.leaving;
     let [sent, id] = [[] as string[], write?.id?.text];
     if (written && !earlier && this.#merger.isReady(session)) {
-      sent = session.tokens(); // it leaves at once, so that even the caller's next statement finds it under way
+      sent = session.tokens(); // it waits for no merge, so that even the caller's next statement finds it under way
     } else {
-      const left = written && (earlier || session.marks().size > 0) ? session.unanswered.awaitsSync() : undefined;
+      const left = written ? session.unanswered.awaitsSync() : undefined;
       // A decision takes its place when it is decided, whatever its ID.
       const stampedId = written && !id && name !== "WP.DO" ? session.unanswered.hold(this.#shared) : undefined;
       try {

@@ -40,9 +40,9 @@ export class Merger {
     return this.patience(session.tokens().length <= TOKENS_IN_A_HEADER);
   }
 
-  /** Whether `beforeCall` would wait for nothing. */
+  /** Whether a server would take the session's tokens as they are. */
   isReady(session: Session): boolean {
-    return !this.#hasOwn(session.marks()) && !this.#underWay.has(session) && session.tokens().length <= FEW_TOKENS;
+    return !this.#hasOwn(session.marks()) && session.tokens().length <= MAX_JOINED;
   }
 
   /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */

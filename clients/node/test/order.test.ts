@@ -110,3 +110,15 @@ test("a write looks at no key of the other writes under way", () => {
   }
   assert.ok(looks < 10 * batches * size, `it took ${looks} looks`);
 });
+
+test("a write in a wide fan-out waits for no merge, and so needs no stamp", async (t) => {
+  const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const branches = Array.from({ length: 12 }, () => client.using(new Session()));
+  for (const branch of branches) await branch.set("fanned out", "before");
+  const cache = client.using(Session.import(branches.map(({ session }) => session.export()).join(".")));
+  const run = t.mock.method(Reflect.get(client, "region") as Backend, "run");
+  const write = cache.set("fanned out", "after");
+  assert.deepEqual(run.mock.calls.map((call) => call.arguments[0]), ["WP.SET"]);
+  await write;
+});
