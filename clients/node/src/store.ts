@@ -29,7 +29,7 @@ type Handler = (request: never, response: never, next: (error?: unknown) => void
  * overlaps the logout, or from a region that is cut off, can undo it. A delete also beats a change of that key's TTL.
  *
  * A touch must not write the data again either, or it could undo a save. It writes a copy, which stands in once the data
- * has expired. Each save has a name, which lasts as long as the login, and only a copy with that name counts.
+ * has expired. Each save but the first has a name, which lasts as long as the login, and only a copy with that name counts.
  */
 function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, limitMs: number | undefined, rolling: boolean): object {
   const { cache } = request;
@@ -70,11 +70,12 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       const [[liveKey, key, saveKey, copyKey], ttlMs] = [keysOf(id), ttlOf(given)];
       const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(merge(given, stored)), ttlMs } : { key, value: null }];
       const longest = limitMs ?? Math.max(ttlMs, lifeMs);
-      if (rolling) changes.push({ key: saveKey, value: randomUUID().slice(-12), ttlMs: longest }, { key: copyKey, value: null });
-      if (!stored) changes.push({ key: liveKey, value: "1", ttlMs: longest });
-      // This comes first, so that the next save tries again if it fails.
-      else if (!limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored))) await cache.expire(liveKey, ttlMs);
+      // Another route may be rolling, though this one is not.
+      if (stored) changes.push({ key: saveKey, value: randomUUID().slice(-12), ttlMs: longest }, { key: copyKey, value: null });
+      else changes.push({ key: liveKey, value: "1", ttlMs: longest });
       await cache.atomic(changes);
+      // That is a decision, so no response waits for it. It is not needed for weeks.
+      if (stored && !limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored))) cache.using(cache.session.fork()).expire(liveKey, ttlMs).catch((error: Error) => process.emitWarning(error));
       met.set(id, ttlMs);
     });
   };

@@ -5,7 +5,7 @@ import type { ServerResponse } from "node:http";
 import { createRequire } from "node:module";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { expressSessions, FakeClient, middleware } from "../src/index.js";
+import { Client, expressSessions, FakeClient, middleware } from "../src/index.js";
 import { serve, signal } from "./serve.js";
 
 const session = createRequire(new URL("../../../../test/compat/clients/", import.meta.url))("express-session");
@@ -28,8 +28,7 @@ const common: Record<string, Page> = {
   "/me": ({ session }, response) => response.end([session.user ?? "nobody", session.cart].join(" ").trim()),
 };
 
-async function site(t: TestContext, options: object, pages: Record<string, Page> = {}, lifeMs?: number) {
-  const client = new FakeClient();
+async function site(t: TestContext, options: object, pages: Record<string, Page> = {}, lifeMs?: number, client = new FakeClient()) {
   t.after(() => client.close());
   const carry = middleware({ cache: client, isEntryPoint: () => true });
   const logins = expressSessions<object, typeof session>(session, { secret: "s", resave: false, saveUninitialized: false, cookie: { maxAge: HOUR }, ...options }, { lifeMs });
@@ -92,6 +91,7 @@ test("a login whose maxAge is raised past 30 days lasts that long", async (t) =>
   const { client, visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * DAY)) });
   await visit("/login");
   await visit("/remember");
+  client.settle();
   client.advance(29 * DAY);
   const before = await visit("/me");
   client.advance(2 * DAY);
@@ -150,6 +150,24 @@ test("a touch brings back no older data once a save that it missed has expired",
   client.settle();
   client.advance(0.75 * HOUR);
   assert.equal(await visit("/me"), "nobody");
+});
+
+test("a save by a route that is not rolling ends a touch's copy", async (t) => {
+  const { client, visit, jar } = await site(t, { rolling: true });
+  const other = await site(t, {}, { "/leave": ({ session }) => (delete session.user, (session.cookie.maxAge = HOUR / 4)) }, undefined, client);
+  await visit("/login");
+  await visit("/me");
+  await other.visit("/leave", jar);
+  client.advance(HOUR / 2);
+  assert.equal(await visit("/me"), "nobody");
+});
+
+test("a save that raises maxAge past 30 days does not wait for the home", async (t) => {
+  const { visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * 24 * HOUR)) });
+  t.mock.method(Client.prototype, "do", () => new Promise(() => {}));
+  await visit("/login");
+  await visit("/remember");
+  assert.equal(await visit("/me"), "ada 12A");
 });
 
 test("a logout ends a session that its region does not see", async (t) => {
