@@ -38,6 +38,8 @@ export function nameOf(session: Session): string {
 export const sessionNamed = (sender: string): Session | undefined => named.get(sender.split("+")[0]!)?.deref();
 
 const OWN_REQUEST = "+own";
+/** A fallback's time also does for one this much later, since servers allow for a standby that is further behind than any may be. */
+const SAME_FALLBACK_MS = 5000;
 let sentCount = 0;
 
 /** The values of a header, which undici gives in a list, or for HTTP/2 in an object. */
@@ -54,6 +56,7 @@ interface Sent {
   tokens: string[];
   /** The session's count as it left. */
   undatedArrivals: number;
+  sentAt: number;
   /** It is set if the request goes on after its header. */
   outlet?: Outlet;
   /** undici's, in HTTP/1. */
@@ -63,12 +66,12 @@ interface Sent {
 }
 
 /** A proxy may have no client to merge tokens, so without replacing them it would gain one with each response. */
-function receive({ session, sender, tokens, undatedArrivals, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
+function receive({ session, sender, tokens, undatedArrivals, sentAt, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
   if (!isWhole(reply)) return; // whoever gets the response reports that
   const covered = valuesIn(fields, SENDER_HEADER).includes(sender) ? tokens : [];
   // The reply does not cover a fallback that has come again since the request left, with the same text.
-  const undated = undatedArrivals !== session.undatedArrivals && bypassedKeys(undatedBypasses(joined(session.tokens())));
+  const undated = undatedArrivals !== session.undatedArrivals && performance.now() - sentAt > SAME_FALLBACK_MS && bypassedKeys(undatedBypasses(joined(session.tokens())));
   session.advance(covered, joined(reply.split(".").filter((part) => !isRegionMark(part))));
   if (undated) addBypass(session, undated);
   session.follow(reply, isOpen, outlet);
@@ -104,7 +107,7 @@ function refreshed(request: object, fields: Field[], goesOn: boolean): Field[] |
   const given = copiesOf(HEADER, fields);
   const outlet = goesOn && given.some((value) => value !== withoutCopyMarks(value)) ? new Outlet(session) : undefined;
   const sender = `${nameOf(session)}+${++sentCount}`;
-  sent.set(request, { session, sender, demandsToken: name.endsWith(OWN_REQUEST), tokens: given.length > 0 ? session.tokens() : [], undatedArrivals: session.undatedArrivals, outlet });
+  sent.set(request, { session, sender, demandsToken: name.endsWith(OWN_REQUEST), tokens: given.length > 0 ? session.tokens() : [], undatedArrivals: session.undatedArrivals, sentAt: performance.now(), outlet });
   if (given.length === 0) return undefined; // a proxy may keep the token from a third party
   const parts = new Set([session.export(), ...given.map(withoutCopyMarks), ...(outlet?.marks ?? [])].flatMap((value) => value.split(SEPARATOR)));
   parts.delete(NEW);

@@ -118,15 +118,19 @@ test("a stream that is broken off in HTTP/1.0 does not end on a socket that cann
   await once((caller.end(), socket), "close");
 });
 
-for (const again of [false, true]) {
-  test(`a callee's reply ${again ? "keeps a fallback that has come again" : "replaces the fallback that it was sent"}`, async (t) => {
+for (const [again, tookMs, keeps] of [[false, 70_000, false], [true, 100, false], [true, 70_000, true]] as const) {
+  test(`a callee's reply after ${tookMs} ms ${keeps ? "keeps" : "replaces"} a fallback that has ${again ? "" : "not "}come again`, async (t) => {
     const fallback = "db-0000000000000001";
     const session = Session.import(fallback);
+    let now = performance.now();
+    t.mock.method(performance, "now", () => now);
     const callee = await serve(t, (request, response) => {
       if (again) session.merge(fallback);
+      now += tookMs;
       response.writeHead(200, { [HEADER]: "new", "waypoint-sender": request.headers["waypoint-sender"]! }).end();
     });
-    await fetch(callee, { headers: requestHeaders(session) });
-    assert.equal(session.export(), again ? fallback : "new");
+    const [response] = await once(send(callee, { headers: requestHeaders(session) }).end(), "response");
+    (response as IncomingMessage).resume();
+    assert.equal(session.export(), keeps ? fallback : "new");
   });
 }
