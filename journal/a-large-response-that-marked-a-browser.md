@@ -6,10 +6,12 @@
 
 **Cause.** Any response over 256 KiB was a stream. Its mark stays with the browser until that closes, and stands for writes that no database has.
 
-**Fix.** For a browser, a write or a file that completes the `Content-Length` is a whole response, as in Node.js and Python. With no length, the write that passes 256 KiB is held too, if it is at most 4 MiB, since it is often the last.
+**Fix.** For a browser, the write that passes 256 KiB is held too, since it is often the last. It must be at most 4 MiB, in a response with no `Content-Length`.
+
+**Tried and undone:** taking a write or a file that completes the `Content-Length` for a whole response. An independent model showed that a buffer, or gzip further out, holds the body's end back until the handler returns. The browser then missed a write from before its page had ended.
 
 **Cost.** Such a write is copied, and waits for the handler's next write, flush or return.
 
-**What is left.** A body with no length that comes in many parts is still a stream. Its cookie leaves before anything is known of the handler's later calls, and no later response can tell that the stream has ended. A cookie that lapses would drop the writes of a long download. `TestResponseInManyPartsLeavesABrowserNoMark` is expected to fail.
+**What is left.** A large file, and any other body that has a length or comes in many parts, is still a stream. Its cookie leaves before anything is known of the handler's later calls, and no later response can tell that the stream has ended. A cookie that lapses would drop the writes of a long download. `TestResponseInManyPartsLeavesABrowserNoMark` is expected to fail.
 
 **Test.** `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn`.

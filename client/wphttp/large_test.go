@@ -24,8 +24,8 @@ func TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn(t *testing.T) {
 		serve  http.HandlerFunc
 	}{
 		"one write": {false, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) }},
-		"a file":    {false, func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, path) }},
-		"the rest of its length": {false, func(w http.ResponseWriter, _ *http.Request) {
+		"a file":    {true, func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, path) }},
+		"the rest of its length": {true, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 			_, _ = w.Write(body[:10])
 			_, _ = w.Write(body[10:])
