@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,13 +24,17 @@ type source struct {
 	process   *exec.Cmd
 }
 
+// nextPorts has the next free port of each test's block.
+var nextPorts sync.Map
+
+// freePort gives no two tests the same port, as the kernel may once a trial listener has closed.
 func freePort(t *testing.T) string {
-	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
+	next, claimed := nextPorts.Load(t)
+	if !claimed {
+		next = devtest.Port(t)
 	}
-	defer l.Close()
-	return strconv.Itoa(l.Addr().(*net.TCPAddr).Port)
+	nextPorts.Store(t, next.(int)+1)
+	return strconv.Itoa(next.(int))
 }
 
 func startSource(t *testing.T, flags ...string) *source {
@@ -48,7 +53,6 @@ func startSource(t *testing.T, flags ...string) *source {
 		if err != nil {
 			return false
 		}
-		// A process that is being forked may still hold the listener that found the port.
 		if _, err = c.Write([]byte("PING\r\n")); err == nil {
 			_, err = bufio.NewReader(c).ReadString('\n')
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/lab/launch"
 )
@@ -68,6 +69,7 @@ func (r *rig) serve(region string, from, to int) (names []string) {
 		}
 		cmd, log, err := share.Command(r.binary, r.LogPath(name), "serve", n, []string{"--dead-after", "10s", "--join", r.Node(r.asked).Peer})
 		r.must(err)
+		cmd.SysProcAttr = dev.ChildAttributes() // one that outlived a test's timeout would join the next cluster on these ports
 		r.must(cmd.Start())
 		r.must(log.Close())
 		r.Cleanup(func() {

@@ -2,8 +2,8 @@ package dev
 
 import "syscall"
 
-// childAttributes keeps a terminal's Ctrl-C from the node, so that it reaches
+// ChildAttributes keeps a terminal's Ctrl-C from the node, so that it reaches
 // the supervisor alone, and ends even a paused node when the supervisor dies.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }

@@ -4,6 +4,6 @@ package dev
 
 import "syscall"
 
-// childAttributes keeps a terminal's Ctrl-C from the node, so that it reaches
+// ChildAttributes keeps a terminal's Ctrl-C from the node, so that it reaches
 // the supervisor alone.
-func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+func ChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

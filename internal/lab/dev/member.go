@@ -65,7 +65,7 @@ func (m *member) start() error {
 		return err
 	}
 	defer log.Close()
-	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{c.lock}, childAttributes()
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{c.lock}, ChildAttributes()
 	// The node ends when this pipe does; see Attach.
 	lifeline, err := cmd.StdinPipe()
 	if err != nil {
