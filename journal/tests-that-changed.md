@@ -519,7 +519,7 @@ Each flaw here passes the oracle of dfa2cb89, on the same seeds.
 | `finalRefusals` | It is new. One of twenty writes must be sent only once, on all connections together. | `OOM` is retried on a new connection. |
 | `syncBeforeARow` | One try. | A session with a mark falls back. |
 | `TestSessionsThatCrossACutSpareLocalOnes` | A cut may not double the node's processor time for a call. It goes from 15 to 10 µs. A first version compared the totals, and came to 1.65 on busy cores. | Each refusal spins for 200,000 rounds: 236 µs. |
-| Four tests of short stalls | A try that was in time decides, unless a node or the machine has stood still in the last 2 s. | One plain `MSET` in 150 is refused. |
+| Three tests of short stalls | A try that was in time decides, unless a node or the machine has stood still in the last 2 s. | Tried only on a fourth; see below. |
 | `TestARefusedAtomicWriteHarmsNoOtherGroup` | New sessions get 1 s, not 60, so it is a timed test. | Not tried. |
 | The three timed scripts of `test/known` | Each must show its bug, on two cores. A flood goes on until a read is late, for 30 s at most. The flood of tokens sends larger reads, and the values that expire get their deadline by a leap of the clocks. | Their controls pass, and so would fail as scripts. |
 | `TestNoFileSystemIsBelievedAfterItWasMountedAgain` | It has a mount namespace of its own, and cannot skip in CI. | Not tried. |
@@ -530,6 +530,8 @@ Each flaw here passes the oracle of dfa2cb89, on the same seeds.
 
 The changed stories passed six runs with every client under `scripts/stalled`, and the changed fault tests six runs beside other work.
 
+`TestManyConnectionsWriteTheSameKeysInAStall` was given the same rule, and then failed if one plain `MSET` in 150 was refused. But on starved cores it also failed one run in five with no flaw, where the other three passed five of five. With a narrower rule, one run had no try that was both in time and unrefused for a minute. We did not trace that, and the test is as it was.
+
 We also had the test of a broken stream in HTTP/1.0 wait for the bytes before the break. It hung, and the change was dropped untraced.
 
 ### What is left
@@ -538,7 +540,7 @@ We also had the test of a broken stream in HTTP/1.0 wait for the bytes before th
 | --- | --- |
 | The steady relays | A needless `TRYAGAIN` that only some clients meet. The stories of rows never have the default of 300 ms. |
 | `turnedAwayTwice` | Any number of tries on other connections, by four reads of forty. |
-| `slowServer`, `wantReadsAt`, the crowd of `TestLoadsOnRealServers`, and three tests of short stalls | They repeat a step until it goes right. |
+| `slowServer`, `wantReadsAt`, the crowd of `TestLoadsOnRealServers`, and four tests of short stalls | They repeat a step until it goes right. |
 | The timed scripts | A stall of the machine passes for their bug. CI skips their controls. |
 | `acceptShardsOf`, `marksPredateRestart`, `awaitRoll` | They take the node's word. |
 | Schedules with scopes | They have no retirement amid an outage. |
