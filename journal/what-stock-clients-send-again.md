@@ -31,8 +31,10 @@
 
 All eight of the finders' scripts then passed.
 
+A third model then found two clients that never left the node. The asyncio client hands out its connections in turn, so its repeat came on another, and the node now remembers lone commands for all connections. A transaction sends `UNWATCH` after a refused `WATCH`, which had ended the warning.
+
 **Cost.** A transaction of redis-py at such a node fails once with `TryAgainError`. A client with no name loses the writes of a pipeline whose first read is refused, even on healthy shards.
 
-**What is left.** redis-py with no name, or older than 5.0, still gets `CLUSTERDOWN` and `MASTERDOWN`, since it cannot be told from ioredis. go-redis's pipeline is not guarded if it begins with a `WP.` command that a replica refuses. A write that reaches the node only after the refusal of the read ahead of it has left is not guarded either. Any of these clients may resend what a broken connection left unanswered, as with Redis.
+**What is left.** After a hang-up, the asyncio client also resends a pipeline's commands that had answered 0 or nil on other nodes, and closes its other connections under their writes. A pipeline gets that hang-up if its only command for the node is one that many callers send. So about 2 in 1,000 such pipelines still counted twice at a drain. No test shows that. redis-py with no name, or older than 5.0, still gets `CLUSTERDOWN` and `MASTERDOWN`, since it cannot be told from ioredis. go-redis's pipeline is not guarded if it begins with a `WP.` command that a replica refuses. A write that reaches the node only after the refusal of the read ahead of it has left is not guarded either. Any of these clients may resend what a broken connection left unanswered, as with Redis.
 
 **Tests.** `TestRedisPyPipelinesLeaveANodeAndCountOnce` on real processes, `TestACutOffNodeInvitesNoResendOfWhatHasRun` and `TestNoWriteOvertakesARefusedReadOfAnyLibrary`.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -53,9 +54,12 @@ func TestACutOffNodeInvitesNoResendOfWhatHasRun(t *testing.T) {
 	expectPrefixes(t, watcher, "STRLEN other", again)
 	expectPrefixes(t, watcher, "MULTI; DECR seats; EXEC", "+OK", "+QUEUED", again)
 
-	for _, next := range []string{"INCR a", "MULTI", "WATCH a"} {
+	for i, next := range []string{"INCR k0", "MULTI", "WATCH a", "INCR k3"} {
 		c := dial("redis-py")
-		expectPrefixes(t, c, "INCR a", again)
+		expectPrefixes(t, c, fmt.Sprint("INCR k", i), again)
+		if expectPrefixes(t, c, "UNWATCH", "+OK"); i == 3 { // a pool may hand out its connections in turn
+			c = dial("redis-py")
+		}
 		c.Send(next + "\r\n")
 		if rest, err := io.ReadAll(c); len(rest) > 0 || err != nil {
 			t.Errorf("%s gave %q and %v, not a hang-up", next, rest, err)

@@ -40,7 +40,7 @@ func (r *routing) outdated(m *topology.Map, self topology.NodeID, key []byte) bo
 		r.drained = len(r.led) == 0 && len(all.ranges) > 0
 	}
 	if len(r.met) == provingSlots {
-		return r.drained
+		return r.isOutdated()
 	}
 	slot := keyspace.Slot(key)
 	r.strayed = !slices.ContainsFunc(r.led, func(s slotRange) bool { return s.first <= slot && slot <= s.last })
@@ -49,6 +49,9 @@ func (r *routing) outdated(m *topology.Map, self topology.NodeID, key []byte) bo
 	}
 	return false
 }
+
+// isOutdated is outdated as of the last key.
+func (r *routing) isOutdated() bool { return r.drained && !r.strayed && len(r.met) == provingSlots }
 
 // mustReadSlots reports whether a command shows that its client must leave. A transaction that has begun may end.
 func (c *plainSession) mustReadSlots(cmd *command, args [][]byte) bool {

@@ -24,6 +24,7 @@ func (c *plainSession) overtakesResend(step []*request) error {
 // endResends follows an input, of which some bytes were used for so many commands.
 func (c *plainSession) endResends(data []byte, used int, commands uint64) {
 	left := len(data) - used
+	c.dismissal.input = nil
 	lone, reads := commands == 1 && c.first == unanswered, &c.refusedReads
 	if !c.resends() && reads.keys == (keyBits{}) && c.dismissal.warning == nil {
 		return
@@ -40,6 +41,6 @@ func (c *plainSession) endResends(data []byte, used int, commands uint64) {
 		c.first = harmless
 	}
 	if usedUp && c.dismissal.warning != nil {
-		c.dismissal.usedUp(data, commands)
+		c.endWarning(data, commands)
 	}
 }

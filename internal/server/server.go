@@ -32,6 +32,8 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
+	loneRefusals loneRefusals
+
 	cfg      Config
 	born     time.Time
 	host     atomic.Pointer[Backend]
