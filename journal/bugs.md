@@ -405,3 +405,5 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [links-that-outlived-their-keys](links-that-outlived-their-keys.md) | a leaked key that worked until a restart | fixed |
 | [fuzzing-the-interpreter](fuzzing-the-interpreter.md) | work that scripts did not count | fixed |
 | [an-error-from-an-old-table](an-error-from-an-old-table.md) | a needless `ERR` from a node with old scopes | fixed |
+| [a-large-response-that-marked-a-browser](a-large-response-that-marked-a-browser.md) | a browser that lost its fallbacks to one large file | fixed only for one write with no length |
+| [what-no-client-can-know](what-no-client-can-know.md) | why seven bugs of the clients stay | open |

@@ -491,7 +491,7 @@ It also took five earlier fixes out.
 
 ## Put back
 
-The same model made these changes. **No second model has read them.** No fault test's limit, workload or seed has changed.
+The same model made these changes. A second model read those of the simulator, the stories, the fault suite and the test of mounts, and ran no flaw. It found each as strict as at dfa2cb89 or stricter, but for the new allowance for evictions. No fault test's limit, workload or seed has changed.
 
 ### The simulator
 
@@ -569,3 +569,15 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | `TestNoReaderSeesPartOfADeleteOfSeveralKeys` | It is expected to fail. | Its fix was taken out again. The test came with that fix. |
 | `deleteMixed` | A decision creates the key just afterwards. | Stricter. |
 | Three scripts of `test/known` | Removed as fixed. | Their successors were not run without the fixes. |
+
+## Changes after 786ba178
+
+No second model has read these.
+
+| test | change | why |
+| --- | --- | --- |
+| `startSource` in `internal/transfer` | Its ports come from a block that the test has claimed. | In a full run, the kernel gave two tests the same free port, and both failed. |
+| The added nodes of `test/membership` | They end with the test's process. | Some outlived a run that had timed out. They joined later clusters on the same ports, which then never became ready. |
+| `TestACutOffNodeInvitesNoResendOfWhatHasRun` | It adds an `UNWATCH`, and a repeat on another connection. | Two clients never left the node. |
+| `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay`, and the test of a large response with a length | They are expected to fail. | Their fixes were taken out again. |
+| The Express login whose `maxAge` is raised past 30 days | It lets the fake settle before its 29 days pass. | The extension is now made outside the browser's session. |

@@ -10,4 +10,17 @@ The fixes after 2ca5181a touch the hot path in three places. A plain read checks
 | Thousands of decisions a second on one counter, from 1,536 sessions | 245, 336, 291 | 238, 250, 235 |
 | The same with `WP.SET` | 192, 293, 228 | 229, 239, 225 |
 
-No run had a wrong answer or an aborted booking. The booking's medians lie within the older release's own range. A hot counter is about a fifth slower. Plain commands and several regions were not timed, and neither were the fixes that followed fc1e6ba8.
+No run had a wrong answer or an aborted booking. The booking's medians lie within the older release's own range. A hot counter is about a fifth slower.
+
+## At 7a8feb83
+
+Later fixes look a key up for each result at every replica, check each read for a recent expiry, make room for replies, and have a crowd of busy connections take turns. They were timed in the same way, except that the nodes and the load shared all 32 cores.
+
+| measure | 2ca5181a | 7a8feb83 |
+| --- | --- | --- |
+| Booking's p50 in ms | 25.6, 23.8, 21.5 | 29.1, 23.3, 23.0 |
+| Its p99 | 60, 56, 49 | 101, 78, 62 |
+| Thousands of decisions a second on one counter | 231, 227, 243 | 180, 193, 203 |
+| The same with `WP.SET` | 205, 214, 237 | 206, 205, 219 |
+
+The booking's p99 was worse in every turn, by a quarter to two thirds. We did not find which fix costs that. The hot counter is still about a fifth slower. Plain commands, the clients' fixes and several regions were not timed.
