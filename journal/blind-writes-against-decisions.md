@@ -37,7 +37,7 @@ A lone `DEL`, and `SADD`, `HSET` and `ZADD`, now get a date even if they change 
 
 The result **overrules** the write if the write fits in ahead of it. A message's write does, by its promise. So does a delete that was logged before the value was created, since the key had no value just then. The home writes such a result again, as it did for messages. Every replica of every region now keeps it meanwhile, and shows it to readers.
 
-Seven first tries were wrong:
+Six first tries were wrong:
 
 - A replica judged a write only against its key's highest record. One that had the mend, but no view with it yet, showed the delete.
 - A replica gave up waiting for the mend by the purge line, which an import or one dead node holds back.
@@ -45,7 +45,6 @@ Seven first tries were wrong:
 - The notes were only in memory. A replica that starts now finds them in its logs. In seed 309128 of dfa2cb89, every node had crashed as a message crossed.
 - A new home that still waited for a release could not mend, and its replicas outbid each other without end. The simulator found that. They now wait.
 - A delete that moved to disk before its mend passed for mended. An independent model lost half of 20,000 holds that way, after a cut. Reading them all back in each tick then stalled the home, so a shard now tends 16 in a tick. Other regions wait longer for each that they have.
-- A delete whose ID led the clock was not overruled. It now is, and the mend waits until the clock has passed it.
 
 ## What no fix can do
 
@@ -59,6 +58,8 @@ Seven first tries were wrong:
 - An overruled write still wins if an ordinary write lies between it and the result, or if the deciding replica got both by a copy.
 - A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too, but the result has read neither. Seed 53400714 of 8a331805 shows it.
 - A decision that the network has delayed still runs over later decisions.
+- A delete whose ID leads the clock is not overruled, and erases a later hold. Overruling it was built. But the mend then lay above the holder's own later writes, and an independent model lost 8 of 50 releases and all 50 messages that way. That is worse, so it was taken out.
+- A home that restarts while it mends a backlog can forget some of it, since its notes come only from its logs. An independent model lost about half of 20,000 holds that way on nodes of 64 MiB, and none with 256 MiB. Not tried, and no test shows it.
 - A reader may briefly see an atomic write's delete before the result that overrules it.
 
 ## Cost

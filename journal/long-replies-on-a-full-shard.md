@@ -23,3 +23,7 @@
 **What is left.** Values that `SET` writes and `WP.DO GETDEL` takes with an ID can still fill a shard with replies, since neither call may be refused before that. A call with an ID whose long reply frees nothing, such as `WP.DO GETEX`, still gets `BUSY` beyond the budget. A second copy of a full shard's values fits neither its memory nor its disk. `TestAFullShardRenewsEveryValueForCallsWithAnID` is expected to fail.
 
 **Tests.** `TestAFullShardRenewsAndDeletesValuesWithLongReplies` and `TestAReplyThatWasCompressedOrLeftOutIsNeverMistaken`.
+
+## Plain pops that crowded a node
+
+An independent model then showed that plain `GETDEL`s kept their replies until those crowded the node, which is just where other keys' decisions get `BUSY`. A call with no ID now keeps only a digest whenever room is short. So it gets `TIMEOUT` a little sooner if its replica fails just then. The finder's script passes, and no test in the project shows this case.

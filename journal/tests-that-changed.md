@@ -581,3 +581,4 @@ No second model has read these.
 | `TestACutOffNodeInvitesNoResendOfWhatHasRun` | It adds an `UNWATCH`, and a repeat on another connection. | Two clients never left the node. |
 | `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay`, and the test of a large response with a length | They are expected to fail. | Their fixes were taken out again. |
 | The Express login whose `maxAge` is raised past 30 days | It lets the fake settle before its 29 days pass. | The extension is now made outside the browser's session. |
+| `TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock` | It is expected to fail. | Its fix was taken out again. |

@@ -284,25 +284,14 @@ func TestDecisionsOutlastMoreDeletesThanStayInMemory(t *testing.T) {
 }
 
 func TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock(t *testing.T) {
-	for name, releases := range map[string]bool{"it is kept": false, "its holder deletes it": true} {
-		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
-				home, del := w.regions[0][0], w.seatOp(gateway.Del, nil)
-				del.ID.Time += 200 * ms
-				w.highest = del.ID.Time
-				w.insist(w.regions[1][0], del)
-				w.runFor(5 * ms)
-				held := w.insist(home, w.seatDecision("SET", "held", "NX"))
-				if !releases {
-					w.expectHeldThroughout(held, w.machines)
-					return
-				}
-				w.runFor(120 * ms)
-				w.insist(home, sentAfter(w.seatOp(gateway.Del, nil), held))
-				w.expectSeat("")
-			})
-		})
-	}
+	expectFailure(t, "a delete whose ID leads the clock", "the holder read", Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
+		del := w.seatOp(gateway.Del, nil)
+		del.ID.Time += 200 * ms
+		w.highest = del.ID.Time
+		w.insist(w.regions[1][0], del)
+		w.runFor(5 * ms)
+		w.expectHeldThroughout(w.insist(w.regions[0][0], w.seatDecision("SET", "held", "NX")), w.machines)
+	})
 }
 
 func TestDecisionsFromAfarAreAnsweredThoughTheCallersGroupIsDown(t *testing.T) {

@@ -55,9 +55,6 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	} else if own != nil && mvcc.Overrules(own, &base) {
 		return nil // until the store has both, and the replica has judged their crossing
 	}
-	if undone != nil && base.Version.Time >= b.Time {
-		return nil // or the result's next version would beat writes that are yet to be made
-	}
 	for len(marks) > 0 && !base.Version.Less(marks[0].Version) {
 		marks = marks[1:]
 	}

@@ -104,7 +104,7 @@ func (d *Decider) judgeCrossing(key []byte, x *crossing) (ready, pending bool) {
 		return false, true
 	}
 	shown := &found.Record
-	ready = found.Overruling != nil && found.Overruling.Version.Time > d.LostAt() && shown.Version.Time < d.Replica.Clock() ||
+	ready = found.Overruling != nil && found.Overruling.Version.Time > d.LostAt() ||
 		x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
 	return ready, retimes
 }

@@ -16,8 +16,8 @@ import (
 // A receipt outlives its call by a minute, and its reply may be a whole value. So a long reply that
 // a recent receipt has is not kept again: the new receipt refers to that one. When room is short:
 //
-//   - A reply that takes the place of what its call removed is kept, unless such replies crowd the node and the next rule applies.
 //   - A call that no client can send again keeps only a digest. The replica that ran it can still answer.
+//   - A reply that takes the place of what its call removed is kept, until such replies have more than crowded the node.
 //   - Any other is kept within the node's budget, and refused beyond it.
 
 // These begin what stands for a reply in a receipt, and no reply.
@@ -69,10 +69,10 @@ func (d *Decider) keep(c *call, removed int, b *batch) (kept []byte, fits bool) 
 	}
 	switch room := d.Env.ReplyRoom; {
 	case room == nodeview.AmpleRoom:
-	case len(kept) <= replyPerRemovedByte*removed && (room < nodeview.Crowding || room == nodeview.Crowding && !c.Unnamed):
-		kept = b.packed(kept) // as the value was
 	case c.Unnamed:
 		return append([]byte{digestKind}, sum[:]...), true
+	case len(kept) <= replyPerRemovedByte*removed && room <= nodeview.Crowding:
+		kept = b.packed(kept) // as the value was
 	case room != nodeview.LittleRoom:
 		return nil, false
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
-	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -18,7 +17,7 @@ const (
 	crossingsPerTick = 16
 	// A replica shows an overruling result for mendWithin once the home has had the write, and mendEach more for each
 	// that it has. If no mend has come by then, the home has let the write stand. Its own replicas try for keepMending.
-	mendWithin, mendEach, keepMending = 100*ms + nodeview.MaxLead, ms / 2, 30 * stamp.Second
+	mendWithin, mendEach, keepMending = 100 * ms, ms / 2, 30 * stamp.Second
 )
 
 // noteCrossing comes before the store takes a record, whose entry may be nil.

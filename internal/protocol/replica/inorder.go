@@ -23,8 +23,8 @@ const givenUpAfter = nodeview.ReadWait
 
 // writeInOrder lets a write go on, once the replica knows what must come before it.
 func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
-	if record := &req.Write.Record; record.Flags == mvcc.Dead { // it follows the results that are here or in its past, whatever the clocks say
-		record.Expires = max(record.Expires, s.crossings.Latest(), req.Cut.Max())
+	if record := &req.Write.Record; record.Flags == mvcc.Dead { // it follows the results that are here, whatever the clocks say
+		record.Expires = max(record.Expires, s.crossings.Latest())
 	}
 	_, backdated := s.backdated(from, req)
 	unsure := req.Write.Step == wire.DecideStep && !req.Write.Decision.Fresh || backdated && s.mayLackResults()

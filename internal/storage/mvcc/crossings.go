@@ -15,13 +15,10 @@ import (
 // a message's write from before its date, and a delete that was logged before its value was created. Both fit in
 // ahead of the result. So does a fill, unless it follows another write.
 func Overrules(result, r *Record) bool {
-	switch {
-	case Decided(r) || !result.Version.Less(r.Version):
+	if Decided(r) || !Outdates(result, r.Version) {
 		return false
-	case r.Flags&Filled != 0 || OfMessage(r):
-		return Outdates(result, r.Version)
 	}
-	return r.Flags == Dead && r.Expires != 0 && r.Expires < DatesOf(result).Created.Time && !Evicted(r)
+	return r.Flags&Filled != 0 || OfMessage(r) || r.Flags == Dead && r.Expires != 0 && r.Expires < DatesOf(result).Created.Time && !Evicted(r)
 }
 
 // Crossings has the results that a Store has lost, or is about to, to writes that they overrule.
