@@ -22,3 +22,6 @@ A model compared each sentence of the README's known issues with the tests that 
 | Second reads that are refused while a region returns in parts | One random schedule on real processes showed it, and was not reduced to a story. |
 | 400 for a browser's 150 overlapping writes, a codec that a later interceptor forces, first streams through a proxy that drops trailers, and entry points that take any token | These are by design, and ordinary tests demand the first three. |
 | Fault tests on few cores, and rare schedules | They fail by chance, and a seed replays only at its commit. |
+| A home that restarts while it mends a backlog, `BUSY` for a slow reader's decisions, and pipelines of redis-py's asyncio client | Independent models showed each on real processes. No test has been written from their scripts. |
+| A backup that is copied over a killed node's files, a kill on a file system that proves nothing, and a message against a writer with a slow clock | Not written. |
+| A Python stream under Daphne behind a task, a Django constant that has just expired in a cut, and a Node.js write behind another cluster's sync | Not written. |

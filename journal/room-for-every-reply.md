@@ -29,3 +29,5 @@
 **What is left.** A write by `WP.DO` with `ID *` reserves nothing for its reply. A connection that waits for its client keeps its input buffer, which is twice its largest command. `large_commands_pass_the_memory_bound.py` shows it. Hundreds of connections that pipeline reads of large values, and do not read, reached about 200 MiB. Large commands have no budget, as above.
 
 **Tests.** `TestNoCommandMakesALongReplyWithoutRoom` takes all the room and calls every command that can have a long reply. `TestEveryCommandSaysHowLongItsReplyMayBe` fails for a command that it does not know. Also `TestADecisionThatAsksForRoomGetsIt`, `TestAWriteWithoutAnIDIsNotSentBackForRoom`, and `TestNoCommandTakesMuchForEachArgument`.
+
+**A refusal that this added.** An independent model pipelined 400 `WP.DO` reads of 200 KB, and read the replies at 10 MB a second. Up to 191 got `BUSY`, since a decision waits only 2 s for room, where a read waits for its client. Not tried, and no test shows it.

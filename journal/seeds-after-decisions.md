@@ -47,3 +47,15 @@ About 20,000 schedules were run just before c93ea9b3, 2,470 of them disasters wi
 
 - **8712: a needless refusal.** A region was restored behind a cut, had three blackouts, and was given up. A read was refused 0.6 s after that.
 - **13856: an ID was decided twice.** The only region lost its data, and came back with clocks that were 5 s slow. The known issues have that case.
+
+## A sweep of 4776dc37
+
+8,000 schedules from seed 210000000 were run in each of the four ways. Eight failed, and none was traced to its end.
+
+| seeds | flags | verdict |
+| --- | --- | --- |
+| 210000804 | `-decisions` | Not linearizable. A delete from another region erased a hold that was granted after it, and the hold was granted again. |
+| 210003616, 210007742 | both | Not linearizable. |
+| 210007155 | `-scopes` | A row has the deadline that its twin was given. That looks like one of [the oracle's three](#the-oracles-three). |
+| 210003529 | `-scopes`, and both | A plain `DEL` is refused needlessly. |
+| 210002556, 210003870 | both | The same. |
