@@ -19,7 +19,8 @@ def peak_mib(pid: int) -> int:
 
 
 with wp.dev(1, "--", "--memory-limit=64MiB") as cluster:
-    node, conns = cluster.node["us-east-1"], []
+    node = cluster.node["us-east-1"]
+    conns: list[wp.Conn] = []
     commands = wp.encode(("ECHO", os.urandom(10 if wp.CONTROL else 10**6))) * 6
     while len(conns) < 600 and peak_mib(node["pid"]) <= BOUND_MIB:
         conns.append(wp.Conn(node["addr"]))
