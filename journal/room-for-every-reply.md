@@ -30,4 +30,4 @@
 
 **Tests.** `TestNoCommandMakesALongReplyWithoutRoom` takes all the room and calls every command that can have a long reply. `TestEveryCommandSaysHowLongItsReplyMayBe` fails for a command that it does not know. Also `TestADecisionThatAsksForRoomGetsIt`, `TestAWriteWithoutAnIDIsNotSentBackForRoom`, and `TestNoCommandTakesMuchForEachArgument`.
 
-**A refusal that this added.** An independent model pipelined 400 `WP.DO` reads of 200 KB, and read the replies at 10 MB a second. Up to 191 got `BUSY`, since a decision waits only 2 s for room, where a read waits for its client. Not tried, and no test shows it.
+**A refusal that this added.** An independent model pipelined 400 `WP.DO` reads of 200 KB, and read the replies at 10 MB a second. Up to 191 got `BUSY`, since a decision waits only 2 s for room, where a read waits for its client. [That is fixed](a-slow-readers-decisions.md).

@@ -14,17 +14,28 @@ func (c *pipeline) allowReply(r *request) {
 	if r.SideBySide && keycmd.Writes(r.Value) {
 		return // it has no ID, so the writes behind it must not pass it while it waits
 	}
-	r.MakeRoom = func(bytes int) bool {
-		if r.hasTurn.Load() {
-			return c.takeReplyRoom(r, bytes, decidedBytes)
-		}
-		return c.takeReplyRoom(r, bytes, decidedAheadBytes) // it must leave room for those that it will wait behind
-	}
+	r.MakeRoom = func(bytes int) gateway.Room { return c.makeReplyRoom(r, bytes) }
 	if c.server.unread.Load() == 0 && c.takeReplyRoom(r, keycmd.MaxReplyBytes, decidedSpareBytes) {
 		r.MaxValue = keycmd.MaxReplyBytes
 	} else {
 		c.allow(r)
 	}
+}
+
+// makeReplyRoom gives none once the client has hung up, since it may have gone on to later writes.
+func (c *pipeline) makeReplyRoom(r *request, bytes int) gateway.Room {
+	most := int64(decidedAheadBytes) // it must leave room for those that it will wait behind
+	if r.hasTurn.Load() {
+		most = decidedBytes
+	}
+	switch {
+	case c.sock.Failed():
+	case c.takeReplyRoom(r, bytes, most):
+		return gateway.RoomMade
+	case c.unread.Load() > 0:
+		return gateway.ClientBehind
+	}
+	return gateway.NoRoom
 }
 
 // takeReplyRoom replaces the room that r has, if all decisions together then have at most so much.

@@ -63,7 +63,7 @@ func (c *decide) admit(g *Gateway) (final bool, err error) {
 		}
 		c.Token.Saw(&c.named, 0)
 	}
-	if !c.roomForReply() {
+	if !g.roomForReply(c.Op) {
 		return false, errNoReplyRoom
 	}
 	return c.write.admit(g)
@@ -143,7 +143,8 @@ func (c *decide) retake(g *Gateway) {
 }
 
 // end keeps a refusal from promising that nothing was done, if that is not sure.
-func (c *decide) end(_ *Gateway, err error) error {
+func (c *decide) end(g *Gateway, err error) error {
+	g.endAwaitingClient(c.Op)
 	if c.unsure && err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrLost) {
 		return errUnacked
 	}

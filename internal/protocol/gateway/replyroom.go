@@ -13,9 +13,26 @@ import (
 type ReplyRoom struct {
 	// MakeRoom, unless nil, limits the reply to MaxValue, until it grants more. It
 	// is called from inside the Node, and reports at once whether so many bytes fit.
-	MakeRoom func(bytes int) bool
+	MakeRoom func(bytes int) Room
 	wanted   int
+	// awaitsClient says that it is among the Gateway's awaitingClients.
+	awaitsClient bool
 }
+
+// Room is the answer to MakeRoom.
+type Room int
+
+const (
+	// NoRoom has the call refused, if it lasts for renewHoldsFor.
+	NoRoom Room = iota
+	// ClientBehind has it wait for as long as its own client has replies to read, as a read does.
+	ClientBehind
+	// RoomMade lets it go on.
+	RoomMade
+)
+
+// maxAwaitingClients leaves most slots, and most of each tick, to calls whose clients read.
+const maxAwaitingClients = maxInFlight / 16
 
 var errNoReplyRoom = fmt.Errorf("%w replies that clients have not read leave no room for this one", ErrBusy)
 
@@ -34,16 +51,28 @@ func (g *Gateway) noteLongReply(op *Op, m *wire.Reply) {
 	}
 }
 
-func (op *Op) roomForReply() bool {
+func (g *Gateway) roomForReply(op *Op) bool {
 	if op.wanted == 0 {
 		return true
 	}
 	// The value may grow before the next copy comes.
 	const slackDivisor = 4
 	bytes := op.wanted + op.wanted/slackDivisor
-	if !op.MakeRoom(bytes) {
-		return false
+	room := op.MakeRoom(bytes)
+	g.endAwaitingClient(op)
+	switch {
+	case room == RoomMade:
+		op.MaxValue, op.wanted = bytes, 0
+	case room == ClientBehind && g.awaitingClients < maxAwaitingClients:
+		op.awaitsClient, op.deadline = true, g.env.Mono+renewHoldsFor
+		g.awaitingClients++
 	}
-	op.MaxValue, op.wanted = bytes, 0
-	return true
+	return room == RoomMade
+}
+
+func (g *Gateway) endAwaitingClient(op *Op) {
+	if op.awaitsClient {
+		op.awaitsClient = false
+		g.awaitingClients--
+	}
 }
