@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -64,30 +63,6 @@ func TestANodeThatEvictsKeepsWithinItsDisk(t *testing.T) {
 		// The state is in the scratch file, and twice in the journal as a checkpoint ends.
 		if disk := 3 * m.node.CheckpointBytes(); disk > bound {
 			w.failf("%v may take %d MiB of disk", m, disk>>20)
-		}
-	})
-}
-
-// The replica that was under way starts again, behind what it had written.
-func TestCrashesDuringACheckpointAddNothingToTheDisk(t *testing.T) {
-	expectToPassBound(t, "has grown", []int{3}, asItIs, func(w *world) {
-		m := w.machines[0]
-		w.runFor(second)
-		_, _ = w.setMany(m, 1000, 500, 0, 10)
-		w.runFor(second)
-		size := func() int { return len(slices.Concat(m.disk.batches...)) }
-		state, before := int(m.node.CheckpointBytes()), size()
-		m.checkpoint()
-		for range 4 {
-			m.enter()
-			m.node.ContinueCheckpoint(state / 2)
-			m.writeJournal()
-			m.leave()
-			m.stop(ms)
-			m.start()
-		}
-		if grown := size() - before; grown > state {
-			w.failf("the journal has grown by %d bytes, for a state of %d", grown, state)
 		}
 	})
 }

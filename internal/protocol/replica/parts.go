@@ -215,6 +215,8 @@ type checkpointUses struct {
 	vacancy *vacancy
 	journal *journal
 	group   *group
+	// rewritten outlives the start of each checkpoint.
+	rewritten *rewritten
 }
 
 type upkeepUses struct {
@@ -373,7 +375,7 @@ func (s *Replica) joinParts() {
 		replica: s,
 	}
 	s.checkpoint.checkpointUses = checkpointUses{
-		holdings: h, vacancy: &s.vacancy, journal: &s.journal, group: &s.group,
+		holdings: h, vacancy: &s.vacancy, journal: &s.journal, group: &s.group, rewritten: new(rewritten),
 	}
 	s.upkeep.upkeepUses = upkeepUses{
 		holdings: h, neighbours: &s.neighbours, versions: &s.versions, vacancy: &s.vacancy, journal: &s.journal,
