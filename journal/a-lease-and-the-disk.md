@@ -15,3 +15,5 @@
 **Test.** `TestTombstonesThatALeaseKeepsCountAgainstTheDisk`.
 
 **Cost.** Availability, even on a disk with room. In the run above the fill failed after 153 s, writes got `OOM` for a minute, and the disk peaked at 183 MiB. With 2,000 names of 200 B a second, it peaked at 201 MiB. The refusals again lasted a minute, though the fill waited for input during half of it.
+
+This fix was later [replaced](leases-in-a-row.md#the-lease-gives-way).

@@ -11,30 +11,32 @@ import (
 // limit and diskSlackBytes, and as many times what waits for another node or region.
 //
 // A compaction has the state in the journal twice, and tombstones are in the scratch file too.
-// So writes are refused while a minute's tombstones would not fit, or those that a retention lease keeps,
-// and they are paced during a compaction that they would otherwise outrun.
+// So writes are refused while a minute's tombstones would not fit, a retention lease ends once those that
+// it keeps would not, and writes are paced during a compaction that they would otherwise outrun.
 
-// tombstonesFillDisk reports whether those of short-lived keys have used up their part. A node
-// that evicts refuses no write, so its tombstones count as waiting.
-func (n *memory) tombstonesFillDisk() bool {
-	return 2*n.env.Arenas.Bytes()+tombstoneCopies*n.boundedTombstones() > diskLimits*n.limit+diskSlackBytes*3/4
+// tombstonesFillDisk reports whether those of short-lived keys have used up their part.
+func (n *memory) tombstonesFillDisk() bool { return n.spareDisk() < 0 }
+
+// spareDisk returns what the data and those tombstones leave.
+func (n *memory) spareDisk() int64 {
+	return diskLimits*n.limit + diskSlackBytes*3/4 - 2*n.env.Arenas.Bytes() - tombstoneCopies*n.boundedTombstones()
 }
 
-// boundedTombstones returns a minute's bytes of them, or as many as would take the disk that they do under a lease.
+// boundedTombstones returns a minute's bytes of them. A node that evicts refuses no write, so its count as waiting.
 func (n *memory) boundedTombstones() int64 {
 	if n.evicts {
 		return 0
 	}
-	recent := n.env.Reclaimer.RecentlyArchived(n.env.Now)
-	return max(recent, (recent+n.retained)/archivedMinutes)
+	return n.env.Reclaimer.RecentlyArchived(n.env.Now)
 }
 
 func (n *memory) countRetained() {
-	aged := n.env.Reclaimer.EverArchived() - n.env.Reclaimer.RecentlyArchived(n.env.Now)
+	aged := n.env.Reclaimer.Aged(n.env.Now)
 	n.aged, n.retained = aged, n.retained+aged-n.aged
 	if n.retained != 0 && !slices.ContainsFunc(n.replicas, (*replica.Replica).Retaining) {
 		n.retained = 0
 	}
+	n.env.LeaseTooCostly = tombstoneCopies/archivedMinutes*n.retained > max(n.spareDisk(), 0)
 }
 
 // JournalBudget returns the disk that the journal may take at the end of a compaction.
@@ -42,7 +44,7 @@ func (n *memory) JournalBudget() int64 {
 	if n.env.Scratch == nil {
 		return math.MaxInt64
 	}
-	waiting := max(n.env.Scratch.Bytes()-archivedMinutes*n.boundedTombstones(), 0)
+	waiting := max(n.env.Scratch.Bytes()-archivedMinutes*n.boundedTombstones()-n.retained, 0)
 	return diskLimits*(n.limit+waiting) + diskSlackBytes - n.env.Scratch.FileBytes()
 }
 

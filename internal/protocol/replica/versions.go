@@ -15,6 +15,8 @@ type versions struct {
 	versionsUses
 
 	leads leads
+	// purgeHeld says that the retention lease held back the last step of the purge.
+	purgeHeld bool
 }
 
 // deletesValue reports whether req deletes a key that is stored, which always works.
