@@ -24,3 +24,14 @@ Later fixes look a key up for each result at every replica, check each read for 
 | The same with `WP.SET` | 205, 214, 237 | 206, 205, 219 |
 
 The booking's p99 was worse in every turn, by a quarter to two thirds. We did not find which fix costs that. The hot counter is still about a fifth slower. Plain commands, the clients' fixes and several regions were not timed.
+
+## Eight turns at 51010681
+
+Three turns were too few to tell that from noise. The booking was timed again in the same way, eight times each.
+
+| booking's p99 in ms | each turn | median |
+| --- | --- | --- |
+| 2ca5181a | 340, 78, 58, 55, 44, 49, 41, 55 | 55 |
+| 51010681 | 92, 45, 50, 46, 40, 47, 43, 53 | 46 |
+
+The host held the processors back in the first turn, most of all for the older release. The newer one was slower in one turn of eight, so no fix has been shown to slow a booking.
