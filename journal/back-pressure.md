@@ -37,7 +37,7 @@ Writes wait at the seat, in order, for up to 500 ms, and then get `BUSY`. Turns 
 
 ## What is left
 
-A region that is cut off while it lags by over 500 ms holds writers for up to 2 s. A flood still makes reads after a change of region wait or be refused, since the lag is near a second. And one slow replica is left to fall behind, until it has to copy.
+A region that is cut off while it lags by over 500 ms held writers for up to 2 s, [until it was told by its silence](a-lagging-region-that-was-cut-off.md). A flood still makes reads after a change of region wait or be refused, since the lag is near a second. And one slow replica is left to fall behind, until it has to copy.
 
 ## What writers see
 

@@ -582,3 +582,13 @@ No second model has read these.
 | `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay`, and the test of a large response with a length | They are expected to fail. | Their fixes were taken out again. |
 | The Express login whose `maxAge` is raised past 30 days | It lets the fake settle before its 29 days pass. | The extension is now made outside the browser's session. |
 | `TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock` | It is expected to fail. | Its fix was taken out again. |
+`TestCrashesDuringACheckpointAddNothingToTheDisk` was an expected failure, and is now an ordinary test with the same bound.
+`TestALeaseGivesWayToTheDisk` replaces `TestTombstonesThatALeaseKeepsCountAgainstTheDisk`, which demanded `OOM` as the way to keep the disk's bound. It demands the bound itself, and no refusal. It also replaces the expected failure `TestDeletesOfAbsentKeysUnderALeaseKeepWithinTheDisk`, which left out the bound's fixed 200 MiB and had a grace of one second: the new one has the documented bound and the real minute.
+
+`TestAMarkOutlastsARestartOfAllNodesTogether` and `TestAGroupThatIsDownHidesNoThirdRegionsWrites` were expected failures, and are ordinary tests. The first now also reads, in two regions, with several spacings of the stops. Three unit tests name a gap's end by its region, with the same values.
+
+## A backlog's values
+
+| test | change | the flaw that fails it |
+| --- | --- | --- |
+| The tests of long links | A sample of the backlog was only compared between nodes. Each of its keys must now also have a value that was written to it. | One of the backlog's writes in a hundred is stored as a delete. |

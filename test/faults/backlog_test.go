@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,13 +20,17 @@ import (
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
-// pile makes so many writes in a region, and returns a token that covers them
-// all, and the keys.
-func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, written map[string]bool) {
+// piled has, for each key, the names of the values that were written to it. Each value is its name and pileFiller.
+type piled map[string][]string
+
+var pileFiller = testutil.Noise("x", 300)
+
+// pile makes so many writes in a region, and returns a token that covers them all.
+func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, written piled) {
 	const connections, batch = 12, 250
-	value, nodes := testutil.Noise("x", 300), r.nodesIn(region)
+	nodes := r.nodesIn(region)
 	var mu sync.Mutex
-	token, written = "new", map[string]bool{}
+	token, written = "new", piled{}
 	var group errgroup.Group
 	for i := range connections {
 		group.Go(func() error {
@@ -43,9 +48,9 @@ func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, 
 					if skewed { // about Zipf's law with an exponent of 1
 						rank = int(math.Pow(float64(keys), rand.Float64()))
 					}
-					key := fmt.Sprint("backlog:", rank)
-					written[key] = true
-					commands = append(commands, []string{"WP.SET", key, r.unique("v") + value, "new", "ID", rawresp.NewID(0)})
+					key, name := fmt.Sprint("backlog:", rank), r.unique("v")
+					written[key] = append(written[key], name)
+					commands = append(commands, []string{"WP.SET", key, name + pileFiller, "new", "ID", rawresp.NewID(0)})
 				}
 				mu.Unlock()
 				replies, err := pipeline(c, commands)
@@ -100,21 +105,44 @@ func BenchmarkBacklog(b *testing.B) {
 }
 
 // pileUp makes so many writes on each side of a cut. It returns markers that
-// depend on them, a sample of their keys, and how many keys a side wrote.
-func (r *rig) pileUp(sides []string, writes int, skewed bool) (markers, sample []string, distinct int) {
+// depend on them, a sample of them, and how many keys a side wrote.
+func (r *rig) pileUp(sides []string, writes int, skewed bool) (markers []string, sample piled, distinct int) {
+	var all []piled
 	for _, region := range sides {
 		s := r.session(r.nodesIn(region)...)
-		var written map[string]bool
+		var written piled
 		s.token, written = r.pile(region, writes, 1_000_000, skewed)
-		distinct = len(written)
-		sample = append(sample, slices.Collect(maps.Keys(written))[:500]...)
+		all, distinct = append(all, written), len(written)
 		// No write shows without its dependencies, so a node that shows a marker
 		// in every shard has the whole backlog.
 		own := names(r.unique("marker"), 60)
 		s.mustWrite(history.Set, own...)
 		markers = append(markers, own...)
 	}
+	sample = piled{}
+	for _, side := range all {
+		for _, key := range slices.Collect(maps.Keys(side))[:500] {
+			for _, written := range all {
+				sample[key] = append(sample[key], written[key]...)
+			}
+		}
+	}
 	return markers, sample, distinct
+}
+
+// agreeOnPile is agree, and requires that each key has a value which was piled on it.
+func (r *rig) agreeOnPile(sample piled) span {
+	r.t.Helper()
+	keys := slices.Collect(maps.Keys(sample))
+	apart := r.agree(keys, r.file.Nodes)
+	var wrong []string
+	for i, value := range r.session(r.file.Nodes[0]).mustRead(keys...) {
+		if name, whole := strings.CutSuffix(value, pileFiller); !whole || !slices.Contains(sample[keys[i]], name) {
+			wrong = append(wrong, fmt.Sprintf("%s is %.20q", keys[i], value))
+		}
+	}
+	complain(r, "not a value of the backlog", wrong)
+	return apart
 }
 
 // awaitMarkers returns once a new session has read all the markers on every node.
@@ -144,7 +172,7 @@ func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Durati
 	r.awaitMarkers(markers)
 	took = r.now() - healed
 	after := r.effort()
-	if apart := r.agree(sample, r.file.Nodes); apart.length() > 0 {
+	if apart := r.agreeOnPile(sample); apart.length() > 0 {
 		r.t.Errorf("the markers came %v before the writes that they depend on", apart.length())
 	}
 	r.t.Logf("converged in %v, with the machine stalled for %v: %.1f CPU-seconds, %d MB sent, %d repairs, %d state copies",

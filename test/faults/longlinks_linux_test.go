@@ -127,10 +127,10 @@ func (d *distant) cutAndHeal(c wanCut) span {
 	}
 	l.stop()
 	recorded := len(d.ops)
-	if late += d.agree(sample, d.file.Nodes).length(); late > 0 {
+	if late += d.agreeOnPile(sample).length(); late > 0 {
 		d.t.Errorf("the nodes differed for %v after they showed the markers", late)
 	}
-	d.ops = d.ops[:recorded] // the backlog's writes are not in the record, so its reads cannot be judged
+	d.ops = d.ops[:recorded] // the backlog's writes are not in the record, so its reads were judged apart
 	return apart
 }
 

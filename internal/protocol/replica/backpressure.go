@@ -91,6 +91,9 @@ func (s *writes) setWindow() {
 	s.windowEnd = 0
 	for r := range s.remotes {
 		f := &s.origins[r].follower
+		if f.strained && s.env.Mono-f.movedAt > stillAfter && s.neighbours.listen(r) == nodeview.Unheard {
+			f.strained = false // it is cut off, since one that only lags goes on sending
+		}
 		if s.env.Mono < f.excusedTill { // even if no further report comes
 			f.excused = s.own().last - min(f.applied, s.own().last)
 		}
