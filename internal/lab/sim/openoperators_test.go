@@ -9,22 +9,6 @@ import (
 
 // Open bugs of restarts, restores and syncs; see open_test.go.
 
-func TestAMarkOutlastsARestartOfAllNodesTogether(t *testing.T) {
-	expectFailure(t, "a stream gets LOST", "the mark got LOST", Chaos, []int{3}, asItIs, func(w *world) {
-		w.runFor(second)
-		out := w.openStream(w.machines[0])
-		for _, m := range w.machines {
-			m.stopAsPlanned()
-		}
-		startAll(w.machines)
-		w.awaitReady()
-		w.runFor(second)
-		if err := w.ask(w.sync(w.machines[0], newSession(), out)).op.Err; err != nil {
-			w.failf("the mark got %v", err)
-		}
-	})
-}
-
 // The poll's answer is the last thing to cross, ahead of the write that it tells of.
 func TestASessionThatSyncedJustBeforeACutIsServedAtHome(t *testing.T) {
 	expectFailure(t, "a session is refused everywhere", "stranded", Chaos, []int{3, 3}, asItIs, func(w *world) {

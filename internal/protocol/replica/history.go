@@ -14,8 +14,8 @@ import (
 type history struct {
 	historyUses
 
-	// unproved is as in a wire.Answer.
-	unproved bool
+	// unproved and kept are as in a wire.Answer.
+	unproved, kept bool
 	// newest is the highest stamp of the region's writes that the replica has admitted.
 	newest stamp.Time
 	// upAt has the local watermark and newest, as last added to the uptime.

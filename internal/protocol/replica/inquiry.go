@@ -63,7 +63,7 @@ func (s *inquiry) describe(round uint64) *wire.Answer {
 		Heard: s.heardClosed(), Forked: s.local().forked, Exact: s.journal.exact, Audited: s.gate.Audited, Ended: cmp.Or(s.history.end.Reached, s.history.reached()),
 		Whole: s.history.end.Whole, Slow: s.slow, Evicts: s.env.Reclaimer.Evicts(), Yielded: s.takeover.yielded, Unopposed: s.takeover.unopposed,
 		Stopped: stamp.Interval{From: s.env.ReplayedUp, To: s.journal.stoppedUnder}, Attended: s.history.attended, Coordinated: s.journal.coordinated,
-		Gap: s.gap, Bar: s.bar, Unproved: s.history.unproved,
+		Gap: s.gap, Bar: s.bar, Unproved: s.history.unproved, Kept: s.history.kept,
 	}
 }
 

@@ -20,6 +20,8 @@ type Kept struct {
 	// A replay would work the rest out from the entries that have since settled.
 	LoggedPast, LastFrom, Newest, TallyNow stamp.Time
 	TallyPast                              stamp.Vector
+	// Unbroken says that the replica has stayed in memory since it was last active.
+	Unbroken bool
 }
 
 // KeepRest writes the end of a checkpoint that leaves the table out. It also tells
@@ -50,6 +52,7 @@ func (s *Replica) Keep(logs *wire.Writer) Kept {
 	k := Kept{
 		Shard: s.shard, Arena: s.arena, Store: s.store.Keep(), LoggedPast: s.env.loggedPast, LastFrom: s.journal.lastFrom,
 		Newest: s.history.newest, TallyNow: s.intake.tally.now, TallyPast: s.intake.tally.past,
+		Unbroken: s.phase == wire.Active || s.history.kept,
 	}
 	for r := range s.origins {
 		for j := range s.origins[r].logs {
@@ -76,6 +79,7 @@ func Inherit(env *Env, k *Kept) *Replica {
 // Resume follows the replay of the checkpoint.
 func (s *Replica) Resume(k *Kept) {
 	s.env.loggedPast, s.history.newest = max(s.env.loggedPast, k.LoggedPast), max(s.history.newest, k.Newest)
+	s.history.kept = k.Unbroken
 	s.journal.stampAbove(k.LastFrom)
 	s.intake.tally.now = max(s.intake.tally.now, k.TallyNow)
 	s.intake.tally.past.Merge(&k.TallyPast)

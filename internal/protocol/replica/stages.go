@@ -15,7 +15,7 @@ func (s *Replica) forget() {
 	s.replaying.forget()
 	s.intake.forget()
 	s.gate.Forget()
-	s.takeover, s.history.heldThrough = brokenTakeover{}, 0
+	s.takeover, s.history.heldThrough, s.history.kept = brokenTakeover{}, 0, false
 	s.spilled.Clear()
 	s.spilled = spill.New(s.env.Scratch, &s.env.buffers)
 	s.salvaging.forget()
@@ -100,6 +100,7 @@ func (s *Replica) activate(closed stamp.Time) {
 	s.phase, s.id.Complete, s.id.Survivor = wire.Active, true, false
 	s.copying.stop()
 	s.copying.unfinished, s.history.end, s.history.unproved, s.history.heldThrough = 0, wire.End{}, false, 0
+	s.history.kept = false
 	s.joining.begin(0, wire.Mark{})
 	for r := range s.origins {
 		s.origins[r].inboundStream = inboundStream{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
