@@ -8,6 +8,7 @@ package cut
 import (
 	"math"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -167,19 +168,28 @@ func (a *Aggregator) Cut(home stamp.Region, retired, sealed uint8, last *stamp.V
 	cut := a.slowest(retired, last, now)
 	cut[home] = 0
 	a.outages.stopBefore(&cut)
-	for r := range a.gap.High {
-		if stamp.Region(r) == home || sealed&(1<<r) != 0 {
-			a.gap.High[r] = 0
-		}
+	for r := range topology.RegionsIn(sealed | 1<<home) {
+		a.gap.EndBy(r, 0)
 	}
-	if cut.Covers(&a.gap.High) {
-		a.stepped.Merge(&a.gap.High)
-		a.gap = wire.Gap{}
-	}
-	for r, low := range a.gap.Low {
-		if low != 0 {
-			cut[r] = min(cut[r], low)
+	a.stopBeforeGap(&cut, last)
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if cut.Covers(&a.gap.Ends[r]) {
+			a.stepped.Merge(&a.gap.Ends[r])
+			a.gap.Drop(r)
 		}
 	}
 	return cut
+}
+
+// stopBeforeGap takes cut back to the start of each region's part of the gap whose end it does not
+// cover, or to last if that is later. It may then fall short of another part's end.
+func (a *Aggregator) stopBeforeGap(cut, last *stamp.Vector) {
+	for again := true; again; {
+		again = false
+		for r, low := range &a.gap.Low {
+			if stop := max(low, last[r]); low != 0 && cut[r] > stop && !cut.Covers(&a.gap.Ends[r]) {
+				cut[r], again = stop, true
+			}
+		}
+	}
 }

@@ -18,7 +18,7 @@ func TestCutIsTheSlowestShardAndStepsOverGaps(t *testing.T) {
 	}{
 		{shard: 0, watermark: 100, want: 0}, // shard 1 is unheard
 		{shard: 1, watermark: 90, want: 90},
-		{shard: 0, watermark: 900, gap: wire.Gap{Low: stamp.Vector{1: 100}, High: stamp.Vector{1: 800}}, want: 90},
+		{shard: 0, watermark: 900, gap: wire.Gap{Low: stamp.Vector{1: 100}, Ends: [stamp.MaxRegions]stamp.Vector{1: {1: 800}}}, want: 90},
 		{shard: 1, watermark: 500, want: 100},
 		{shard: 1, watermark: 850, want: 850},
 	} {

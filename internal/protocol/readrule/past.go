@@ -73,8 +73,10 @@ func mayLoseToItsPast(r *mvcc.Record) bool {
 // holds reports whether the view shows every write in past, or a higher version of its key.
 func (rd *Reading) holds(past *stamp.Vector) bool {
 	st := rd.st
-	if st.Gap.Entered(past) && (!rd.View.At.Covers(&st.Gap.High) || !st.Watermark.Covers(&st.Gap.High)) {
-		return false
+	if st.Gap.Entered(past) {
+		if end := st.Gap.EndFor(past); !rd.View.At.Covers(&end) || !st.Watermark.Covers(&end) {
+			return false
+		}
 	}
 	return st.Watermark.Covers(past)
 }

@@ -85,7 +85,7 @@ type Owner interface {
 func Needs(gap *wire.Gap, cut *stamp.Vector) stamp.Vector {
 	need := *cut
 	if gap.Entered(cut) {
-		need.Merge(&gap.High)
+		need.Merge(new(gap.EndFor(cut)))
 	}
 	return need
 }
@@ -101,7 +101,7 @@ func (st *Standing) liftsPastCut(cut *stamp.Vector) bool {
 	safe := st.Floor
 	safe.Merge(cut)
 	safe[st.Home] = stamp.Never
-	return !safe.Covers(&st.Gap.High)
+	return !safe.Covers(new(st.Gap.EndFor(cut)))
 }
 
 // holdsOwn reports whether the replica has the session's own latest write of the

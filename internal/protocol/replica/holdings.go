@@ -25,7 +25,7 @@ type holdings struct {
 	// closed is the promise that all the replica stores from now on gets a later stamp.
 	closed stamp.Time
 	gap    wire.Gap
-	seams  []seam
+	seams  [stamp.MaxRegions][]seam
 	// floors are the floor at the last two steps. The horizon is the one before.
 	floors [2]stamp.Vector
 	// stable is a time up to which every region's writes have settled here.
@@ -185,7 +185,7 @@ func (s *holdings) gapOrigins() (origins uint8) {
 // region's, if r passed them on.
 func (s *holdings) holes(r stamp.Region) uint8 {
 	final := s.env.Final[r]
-	if s.env.Sealed&(1<<r) == 0 || s.gap.High[r] <= final {
+	if s.env.Sealed&(1<<r) == 0 || s.gap.High()[r] <= final {
 		return 0
 	}
 	origins := s.gapOrigins() & s.liveRemotes() &^ s.env.Retired

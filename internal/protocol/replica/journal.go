@@ -165,9 +165,8 @@ func (s *journal) toldNothingMore() bool { return s.exact && !s.env.Syncs.Always
 // openGap notes that some of region r's writes past the watermark are left out,
 // because versions within high replaced them.
 func (s *journal) openGap(r stamp.Region, high *stamp.Vector) {
-	before, gap := s.gap, wire.Gap{High: *high}
-	gap.Low[r] = max(s.watermark[r], 1)
-	s.widenGap(&gap)
+	before := s.gap
+	s.widenGap(r, max(s.watermark[r], 1), high)
 	if s.gap != before {
 		s.saveMeta()
 	}

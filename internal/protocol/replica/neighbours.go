@@ -114,7 +114,7 @@ func (s *neighbours) leavesToPeer(cut *stamp.Vector) bool {
 	}
 	remote := *cut
 	remote[s.home] = 0
-	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(&remote)
+	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(cut)
 	return awaitsBacklog && s.peerServes(cut)
 }
 
@@ -125,10 +125,9 @@ func (s *neighbours) peerServes(cut *stamp.Vector) bool {
 	remote[s.home] = 0
 	for _, j := range s.others() {
 		p := &s.peers[j]
-		high := p.progress.Gap.High
+		high := p.progress.Gap.EndFor(cut)
 		high[s.home] = 0
-		lifts := p.progress.Gap.Entered(cut) && !remote.Covers(&high)
-		if s.env.Mono-p.heard < silence && p.progress.Watermark.Covers(&remote) && !lifts {
+		if s.env.Mono-p.heard < silence && p.progress.Watermark.Covers(&remote) && remote.Covers(&high) {
 			return true
 		}
 	}

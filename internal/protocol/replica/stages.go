@@ -23,7 +23,7 @@ func (s *Replica) forget() {
 	s.journal.forget()
 	s.upkeep.forget()
 	s.origins, s.watermark, s.gap = [stamp.MaxRegions]origin{}, s.emptyWatermark(), wire.Gap{}
-	s.seams, s.floors, s.stable, s.purged = nil, [2]stamp.Vector{}, 0, 0
+	s.seams, s.floors, s.stable, s.purged = [stamp.MaxRegions][]seam{}, [2]stamp.Vector{}, 0, 0
 	for r := range s.origins {
 		if stamp.Region(r) != s.home {
 			s.origins[r].epoch = firstEpoch

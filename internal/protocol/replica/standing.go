@@ -61,7 +61,10 @@ func (s *reads) addForOnlookers(st *readrule.Standing) {
 // standingFor sets as much of st as a request needs.
 func (s *reads) standingFor(req *wire.Request, st *readrule.Standing) {
 	st.Home, st.Now, st.Watermark, st.Horizon = s.home, s.env.Now, s.watermark, s.store.Horizon
-	st.Floor, st.Floors, st.Gap, st.Seals = s.floor(), s.floors, s.gap, s.env.Seals
+	st.Floor, st.Floors, st.Seals = s.floor(), s.floors, s.env.Seals
+	if s.gap.Open() || st.Gap.Open() { // it is large, and nearly always empty
+		st.Gap = s.gap
+	}
 	st.HidesBelow, st.Unvetted, st.SyncsAlways = s.gate.LastLoss(), s.exposure.unvetted, s.env.Syncs.Always
 	if st.Regions = s.regions; s.regions != topology.Everywhere {
 		st.NodeHorizon, st.NodeFloor = s.env.horizon, s.env.Floor()
