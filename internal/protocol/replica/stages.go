@@ -12,6 +12,7 @@ import (
 func (s *Replica) forget() {
 	s.env.Restarts.Cleared = max(s.env.Restarts.Cleared, s.watermark[s.home])
 	s.store.Clear()
+	s.crossings.Forget()
 	s.replaying.forget()
 	s.intake.forget()
 	s.gate.Forget()
@@ -79,7 +80,6 @@ func (s *Replica) deactivate() {
 	s.reads.stop()
 	s.writes.stop()
 	s.decisions.decider.Stop()
-	s.crossings.Forget()
 	s.phase, s.current = wire.Waiting, false
 	s.copying.stop()
 	s.group.stop()
