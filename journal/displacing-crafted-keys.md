@@ -59,5 +59,6 @@ The ordinary keys show that the machine was slower in the first run, so the chan
 ## What is left
 
 - Unsettled writes with one whole hash share a chain, which each lookup of them walks. So from 8,192 to 16,384 of them on, a new key with that hash gets `BUSY` until they settle. That takes a partition or a standing flood. The counters now have a secret too, so only one other key in 65,536 is caught with it.
-- Each page of a crowded district looks at all its keys, and holds its node meanwhile.
-- Tombstones and entries on disk still go by the public hash, so looking up a crafted key there reads all that share it.
+- Other regions' entries that wait on disk still go by the public hash, so looking up a crafted key there reads all that share it.
+
+[Listings and tombstones](a-page-of-crafted-keys.md) were mended later.

@@ -7,7 +7,7 @@
 // Package spill keeps the oldest part of its index in the same way.
 //
 // Nothing here is safe for concurrent use, and the same calls always give the
-// same results.
+// same results, but for the order of scattered keys.
 package archive
 
 import (
@@ -32,7 +32,9 @@ type Rules interface {
 type Archive struct {
 	space *scratch.Space
 	rules Rules
-	runs  []*run
+	// scatters says that records are in the order of the space's secret hash, if it has one.
+	scatters bool
+	runs     []*run
 	// all covers every run.
 	all Bounds
 	// purged is the time before which records have lapsed.
@@ -44,6 +46,20 @@ type Archive struct {
 
 // New returns an empty Archive.
 func New(rules Rules) *Archive { return &Archive{rules: rules} }
+
+// NewScattered is New for keys that clients choose. Any number of them may have one Hash, and
+// would then be read together. Its cursors say nothing of Hash.
+func NewScattered(rules Rules) *Archive { return &Archive{rules: rules, scatters: true} }
+
+// positionOf needs the space. Hash is asked only if that has no secret.
+func (a *Archive) positionOf(key []byte, hash func([]byte) uint64) position {
+	if a.scatters {
+		if secret, has := a.space.SecretHash(key); has {
+			return positionOf(secret)
+		}
+	}
+	return positionOf(hash(key))
+}
 
 // Lapse returns a time after which none of the tombstones is needed.
 func (a *Archive) Lapse() stamp.Time { return a.all.Lapse }
@@ -65,7 +81,7 @@ func (a *Archive) Bytes() (bytes int64) {
 func (a *Archive) Add(space *scratch.Space, items []Item, bounds Bounds) error {
 	a.space = space
 	for i := range items {
-		items[i].at = positionOf(a.rules.Hash(items[i].Key))
+		items[i].at = a.positionOf(items[i].Key, a.rules.Hash)
 	}
 	slices.SortFunc(items, compareItems)
 	r := &run{Bounds: bounds}
@@ -87,7 +103,7 @@ func (a *Archive) Find(hash uint64, key []byte, matters func(*Bounds) bool, visi
 	if a.Empty() || !matters(&a.all) {
 		return
 	}
-	at := positionOf(hash)
+	at := a.positionOf(key, func([]byte) uint64 { return hash })
 	for _, r := range a.runs {
 		if !matters(&r.Bounds) {
 			continue
@@ -125,7 +141,7 @@ func (a *Archive) read(runs []*run, from position) (items []Item, end position) 
 				break
 			}
 			p.each(a.space, func(key []byte, r table.Record) {
-				if at := positionOf(a.rules.Hash(key)); at >= from && at < end {
+				if at := a.positionOf(key, a.rules.Hash); at >= from && at < end {
 					items = append(items, Item{key, r, at})
 				}
 			})

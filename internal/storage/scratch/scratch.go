@@ -7,6 +7,7 @@ package scratch
 
 import (
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 )
@@ -23,6 +24,8 @@ type Space struct {
 	Lost func(error)
 
 	file file
+	// secret is nil in a simulation, which must run alike each time.
+	secret *maphash.Seed
 	// end is the number of pages in the file, and free lists the unused ones.
 	end  Page
 	free []Page
@@ -48,11 +51,19 @@ func Open(dir string) (*Space, error) {
 		f.Close()
 		return nil, err
 	}
-	return &Space{file: f}, nil
+	return &Space{file: f, secret: new(maphash.MakeSeed())}, nil
 }
 
 // InMemory returns a Space that uses no disk, for simulations and tests.
 func InMemory() *Space { return &Space{file: memoryFile{}} }
+
+// SecretHash returns a hash of key that no client can aim, and that lasts as long as the Space. One in memory has none.
+func (s *Space) SecretHash(key []byte) (hash uint64, has bool) {
+	if s.secret == nil {
+		return 0, false
+	}
+	return maphash.Bytes(*s.secret, key), true
+}
 
 // Close frees every page.
 func (s *Space) Close() error { return s.file.Close() }

@@ -38,4 +38,7 @@ func (t *Table) Resume(k *Kept) {
 	t.arena.Rejoin(x.owner, x.moved)
 	x.setDirectory(slices.Clone(k.Directory))
 	t.index, t.keys = x, k.Keys
+	for cursor := uint64(0); cursor < Cursors; cursor += DistrictCursors {
+		t.rankDistrict(cursor)
+	}
 }

@@ -11,6 +11,8 @@ import (
 
 const (
 	rankBits = 28
+	// Ranks is the end of their range.
+	Ranks = 1 << rankBits
 	// ranked marks a position that is a district above a rank. Any other is a cursor of Scan.
 	ranked = 1 << (districtBits + rankBits)
 	// Positions is the end of the range of a listing's positions.
