@@ -10,7 +10,7 @@ A restarted node found its journal as long as before, and began a new checkpoint
 
 A checkpoint is named by its segment, in a record that follows every replica's beginning, and each replica's last step repeats the name. A node that starts with older segments resumes it, for the replicas that had not finished.
 
-- The replica that was under way starts again. Its cursor was the first idea, but a replay leaves records in other places than they were: unsettled, or in the table and not the archive. So a crash still adds up to one replica's worth, which is little unless a node has very few.
+- The replica that was under way starts again. Its cursor was the first idea, but a replay leaves records in other places than they were: unsettled, or in the table and not the archive. So a crash still added up to one replica's worth; see below.
 - It resumes before the first tick. The journal may have an entry and not yet the tombstone that beats it, and only a checkpoint under way keeps that from being purged.
 
 ## Tests
@@ -21,11 +21,16 @@ A checkpoint is named by its segment, in a record that follows every replica's b
 
 One small record for each replica in each checkpoint. Released journals have no name, and begin again as before.
 
-## What is left
+## The replica that was under way
 
-`TestCrashesDuringACheckpointAddNothingToTheDisk` is expected to fail. These were weighed on paper, and not built.
-
-| option | why not |
+| option | outcome |
 | --- | --- |
-| Skip the live values below the journalled cursor | A replay revives a value that was evicted. Its tombstone may have been in the archive, which is written last. The journal would then keep neither, and an older write could win. |
-| Drop the broken part | Its frames share batches with acknowledged writes, and each checksum covers all before it. |
+| Skip the live values below the journalled cursor | Not built. A replay revives a value that was evicted. Its tombstone may have been in the archive, which is written last. The journal would then keep neither, and an older write could win. |
+| Drop the broken part | Not built. Its frames share batches with acknowledged writes, and each checksum covers all before it. |
+| **Leave out what the broken part has, byte for byte** | Chosen. It asks nothing of where a record lay, or of what became of it. |
+
+A replay notes a digest of 128 bits for each record and entry that follows a checkpoint's name, and forgets them at that replica's end. The resumed checkpoint walks the whole store, and journals only what has no digest there. A checkpoint that begins the journal is never resumed, so an ordinary replay hashes nothing.
+
+It costs 16 bytes of heap for each such record, until that replica is done. A record that has changed since is written again, and so is an entry that has settled into a record. A planned restart reads no journal, and so still starts that replica again.
+
+`TestCrashesDuringACheckpointAddNothingToTheDisk` was an expected failure, and passes. `TestACheckpointThatLeavesOutWhatItHadWrittenLacksNothing` fails if too much is left out.

@@ -69,6 +69,9 @@ func (c *caller) delayMixed(k *mixedKey) {
 	e := &errand{what: "delayed write", op: gateway.Op{Token: c.token, ID: stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()}}}
 	w.highest = max(w.highest, e.op.ID.Time)
 	c.beginBlind(k, e)
+	if k.notes[number].region != elsewhere {
+		k.notes[number].region = 0 // where it will be delivered
+	}
 	made := max(e.op.ID.Time, c.token.Now) + 2
 	w.after(w.between(nodeview.ReadWait, 2*nodeview.ReadWait), func() {
 		m := pick(w.dice, w.regions[0]...)

@@ -54,6 +54,8 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 		base, live, undone = *own, true, nil
 	} else if own != nil && mvcc.Overrules(own, &base) {
 		return nil // until the store has both, and the replica has judged their crossing
+	} else if own != nil && undone != nil && undone.Version.Less(own.Version) {
+		undone = nil // it is no longer the last
 	}
 	for len(marks) > 0 && !base.Version.Less(marks[0].Version) {
 		marks = marks[1:]

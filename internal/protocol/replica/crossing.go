@@ -15,22 +15,22 @@ import (
 const (
 	// crossingsPerTick bounds the work of tending them. Each may take a read of the disk, in every shard.
 	crossingsPerTick = 16
-	// A replica shows an overruling result for mendWithin once the home has had the write, and mendEach more for each
-	// that it has. If no mend has come by then, the home has let the write stand. Its own replicas try for keepMending.
+	// A crossing holds its replica's stable time back. Once the home's has passed it, the home has mended it or let the write
+	// stand, and others wait only for mendWithin. The home's own replicas try for keepMending, and mendEach more for each that they have.
 	mendWithin, mendEach, keepMending = 100 * ms, ms / 2, 30 * stamp.Second
 )
 
 // noteCrossing comes before the store takes a record, whose entry may be nil.
 func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
-	if !s.crossings.Concern(r) || s.phase != wire.Active || keyspace.Reserved(key) {
+	if !s.crossings.Concern(r) || !s.started || keyspace.Reserved(key) { // a replay has the notes themselves
 		return
 	}
 	hash := keyspace.Hash(key)
 	if mvcc.OfMessage(r) {
 		s.recallResult(hash, key)
 	}
-	s.crossings.Note(s.store, hash, key, r, e, s.env.Now)
-	if (mvcc.Decided(r) || mvcc.KindOf(r) == mvcc.TTLChange) && s.isHomeOf(key) {
+	s.crossings.Note(s.store, hash, key, r, e, mvcc.Wait{Since: s.env.Now, Stable: s.settled})
+	if (mvcc.Decided(r) || mvcc.KindOf(r) == mvcc.TTLChange) && s.phase == wire.Active && s.isHomeOf(key) {
 		s.noteRetiming(hash, key, r, e)
 	}
 }
@@ -64,23 +64,10 @@ func (s *decisions) recallResult(hash uint64, key []byte) {
 	}
 }
 
-// findCrossings is for a replica that has just become active. Its logs have the results that the home may have yet to mend.
+// findCrossings is for a replica that has just started or become active. Its store may have results that it has not noted.
 func (s *decisions) findCrossings() {
 	for _, key := range decider.ProposalKeys {
 		s.crossings.Cover(wire.ProposalHead(s.Highest(key).Value).Time)
-	}
-	if s.crossings.Latest() == 0 {
-		return
-	}
-	since := max(s.purged, s.lastLoss())
-	for r := range s.origins {
-		for j := range s.origins[r].logs {
-			for _, e := range s.origins[r].logs[j].entries {
-				if mvcc.Decided(&e.Record) && e.Safe != 0 && e.From > since {
-					s.noteCrossing(e.Key, &e.Record, e)
-				}
-			}
-		}
 	}
 }
 
@@ -100,22 +87,25 @@ func (s *decisions) tick() {
 }
 
 // tendCrossing reports whether a key's may still be mended.
-func (s *decisions) tendCrossing(key []byte, wait *mvcc.Wait, mended bool) bool {
+func (s *decisions) tendCrossing(result *mvcc.Entry, wait *mvcc.Wait, mended bool) bool {
 	if s.lastLoss() > wait.Since { // the result may be gone
 		return false
 	}
+	if mended { // a view from before the mend needs it until the horizon has passed
+		return true
+	}
+	key := result.Key
 	home := s.env.Scopes.HomeOf(key, s.env.Map).Region
-	had, heard, patience := s.stable, s.stable, mendWithin
+	had, heard, patience := s.settled, s.settled, mendWithin
 	switch {
-	case s.decider.MayMend(key):
-		if patience = keepMending; !mended {
-			s.decider.Crossed(key)
-		}
+	case s.decider.MayMend(key) && result.Version.Time > s.decider.LostAt():
+		patience = keepMending + stamp.Time(s.crossings.Len())*mendEach
+		s.decider.Crossed(key)
 	case home != s.home && s.env.Map.Live(home):
 		had, heard = s.origins[home].far.Stable, s.watermark[home]
 	}
 	if wait.Until == 0 && had > wait.Since {
-		wait.Until = s.env.Now + patience + stamp.Time(s.crossings.Len())*mendEach
+		wait.Until = s.env.Now + patience
 	}
 	return wait.Until == 0 || heard < wait.Until
 }

@@ -17,6 +17,8 @@ import (
 type decisions struct {
 	decisionsUses
 	decider *decider.Decider
+	// settled is what the stable time would be if no crossing held it back.
+	settled stamp.Time
 	// request, reading and found are used again for each Read.
 	request wire.Request
 	reading Reading
@@ -25,6 +27,7 @@ type decisions struct {
 
 func (s *decisions) init() {
 	s.decider = decider.New(decider.Config{Replica: s, Env: &s.env.View, Regions: s.regions, Commands: &s.env.Commands})
+	s.crossings.Changed = func(change *mvcc.CrossingChange) { s.journal.note(&wire.Crossed{CrossingChange: *change}) }
 }
 
 // take accepts a call that has been screened as any write is.
@@ -61,6 +64,7 @@ func (s *decisions) step() {
 }
 
 // holdPurge keeps a stable time from passing any open proposal, whose results must meet the tombstones that beat them.
+// Nor does it pass a crossing.
 func (s *decisions) holdPurge(stable stamp.Time) stamp.Time {
 	settled := mvcc.View{At: s.store.Horizon}
 	for r := range s.env.Map.LiveIn(s.regions) {
@@ -71,7 +75,8 @@ func (s *decisions) holdPurge(stable stamp.Time) stamp.Time {
 			}
 		}
 	}
-	return stable
+	s.settled = max(stable, s.stable)
+	return min(stable, s.crossings.Stable())
 }
 
 func (s *decisions) Highest(key []byte) mvcc.Record {

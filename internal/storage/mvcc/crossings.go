@@ -27,11 +27,17 @@ type Crossings struct {
 	// turns has each key once, in the order in which Tend comes to them.
 	turns  []string
 	latest stamp.Time
+	// stable is at or below the Stable of each. Passing is that of the ones which Tend has kept in this round, of which left are to come.
+	stable, passing stamp.Time
+	left            int
+
+	// Changed, if set, is told each change but those that Redo makes.
+	Changed func(*CrossingChange)
 }
 
 // crossing has one key's results, in order, since a reader's view may not show the last.
 type crossing struct {
-	results []keptResult
+	results []KeptResult
 	Wait
 }
 
@@ -39,23 +45,26 @@ type crossing struct {
 type Wait struct {
 	// Since is when its last record came. Until is zero, unless the caller of Tend has set it since.
 	Since, Until stamp.Time
+	// Stable is a time through which the replica had settled every write before that record came.
+	Stable stamp.Time
 }
 
-type keptResult struct {
+// KeptResult is one result of a crossing.
+type KeptResult struct {
 	// Entry has no stamp if the result had settled.
 	*Entry
-	// limit, unless zero, is the lowest write that was right to replace it. It overrules none from there on.
-	limit stamp.Version
-	// highest is the highest delete that it has overruled. Another copy of that may be logged later.
-	highest stamp.Version
+	// Limit, unless zero, is the lowest write that was right to replace it. It overrules none from there on.
+	Limit stamp.Version
+	// Highest is the highest delete that it has overruled. Another copy of that may be logged later.
+	Highest stamp.Version
 }
 
-func (k *keptResult) overrules(r *Record) bool {
-	return (r.Version == k.highest && k.Version.Less(r.Version) || Overrules(&k.Record, r)) && (k.limit == stamp.Version{} || r.Version.Less(k.limit))
+func (k *KeptResult) overrules(r *Record) bool {
+	return (r.Version == k.Highest && k.Version.Less(r.Version) || Overrules(&k.Record, r)) && (k.Limit == stamp.Version{} || r.Version.Less(k.Limit))
 }
 
 // meet takes another record of the key.
-func (k *keptResult) meet(r *Record) {
+func (k *KeptResult) meet(r *Record) {
 	if Decided(r) {
 		return
 	}
@@ -63,17 +72,18 @@ func (k *keptResult) meet(r *Record) {
 	case r.Flags&Filled != 0 || h.ofMessage:
 		k.giveWayTo(h.ordinary)
 	case k.overrules(r):
-		if k.giveWayTo(h.prior); k.highest.Less(r.Version) {
-			k.highest = r.Version
+		// The deletes that it has replaced fit in ahead of it.
+		if k.giveWayTo(h.valued); k.Highest.Less(r.Version) {
+			k.Highest = r.Version
 		}
 	default:
 		k.giveWayTo(r.Version)
 	}
 }
 
-func (k *keptResult) giveWayTo(write stamp.Version) {
-	if k.Version.Less(write) && (k.limit == stamp.Version{} || write.Less(k.limit)) {
-		k.limit = write
+func (k *KeptResult) giveWayTo(write stamp.Version) {
+	if k.Version.Less(write) && (k.Limit == stamp.Version{} || write.Less(k.Limit)) {
+		k.Limit = write
 	}
 }
 
@@ -95,28 +105,53 @@ func (c *Crossings) Concern(r *Record) bool {
 	return Decided(r) || c.latest != 0 && (len(r.History) > 0 || c.Any() || r.Flags == Dead && r.Expires < c.latest)
 }
 
+// Stable returns a time that is at or below the Stable of each.
+func (c *Crossings) Stable() stamp.Time {
+	if !c.Any() {
+		return stamp.Never
+	}
+	return c.stable
+}
+
 // Forget drops them all.
-func (c *Crossings) Forget() { c.byKey, c.turns = nil, nil }
+func (c *Crossings) Forget() { c.byKey, c.turns, c.left = nil, nil, 0 }
 
 // Note takes a record just before the store does. Its entry is nil if it has settled elsewhere.
-func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry, now stamp.Time) {
+func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry, wait Wait) {
 	x := c.byKey[string(key)]
+	isNew := x == nil
 	switch {
 	case Decided(r):
 		c.latest = max(c.latest, DatesOf(r).Created.Time, 1)
 		x = c.noteResult(s, x, hash, key, r, e)
 	case x != nil:
-		for i := range x.results {
-			x.results[i].meet(r)
-		}
-		if !x.last().overrules(r) {
-			return
+		if x.meet(r); !x.last().overrules(r) {
+			wait = x.Wait
 		}
 	case r.Flags&Filled != 0, OfMessage(r), r.Flags == Dead && r.Expires < c.latest:
 		x = c.noteWrite(s, hash, key, r)
 	}
-	if x != nil {
-		x.Wait = Wait{Since: now}
+	if x == nil {
+		return
+	}
+	c.setWait(x, wait)
+	if !isNew && !Decided(r) && r.Version.Time != 0 {
+		c.tell(x, KeptResult{Entry: &Entry{Key: key, Record: Record{Version: r.Version, Expires: r.Expires, Flags: r.Flags, History: r.History}}})
+	}
+	for _, k := range x.results {
+		if isNew || k.Version == r.Version {
+			c.tell(x, k)
+		}
+	}
+}
+
+func (c *Crossings) setWait(x *crossing, wait Wait) {
+	x.Wait, c.stable, c.passing = wait, min(c.stable, wait.Stable), min(c.passing, wait.Stable)
+}
+
+func (x *crossing) meet(r *Record) {
+	for i := range x.results {
+		x.results[i].meet(r)
 	}
 }
 
@@ -129,8 +164,12 @@ func (c *Crossings) noteResult(s *Store, x *crossing, hash uint64, key []byte, r
 	if x == nil && !r.Version.Less(top.Version) {
 		return nil
 	}
-	kept := keptResult{Entry: entryOf(key, r, e)}
+	kept := KeptResult{Entry: entryOf(key, r, e)}
 	if r.Version.Less(top.Version) {
+		if Overrules(r, &top) {
+			s.unspill(hash, &Everything, r.Version) // a write between the two may be on disk
+			_, topEntry = s.Find(hash, key, &Everything)
+		}
 		held := s.allOf(hash, key, topEntry)
 		for _, other := range held {
 			kept.meet(&other.Record)
@@ -156,6 +195,14 @@ func (c *Crossings) noteWrite(s *Store, hash uint64, key []byte, r *Record) *cro
 	if !slices.ContainsFunc(results, func(e *Entry) bool { return Overrules(&e.Record, r) }) {
 		return nil
 	}
+	if s.hasSpilled() { // a write between them may be on disk
+		s.unspill(hash, &Everything, results[0].Version)
+		_, topEntry = s.Find(hash, key, &Everything)
+		held = s.allOf(hash, key, topEntry)
+		if results = resultsAround(held, r.Version); len(results) == 0 {
+			return nil
+		}
+	}
 	return c.begin(key, results, append(held, &Entry{Record: *r}))
 }
 
@@ -163,7 +210,7 @@ func (c *Crossings) begin(key []byte, results, held []*Entry) *crossing {
 	x := new(crossing)
 	held = slices.DeleteFunc(held, func(e *Entry) bool { return Decided(&e.Record) })
 	for _, e := range results {
-		kept := keptResult{Entry: e}
+		kept := KeptResult{Entry: e}
 		if e.Key == nil {
 			kept.Entry = entryOf(key, &e.Record, nil)
 		}
@@ -173,13 +220,13 @@ func (c *Crossings) begin(key []byte, results, held []*Entry) *crossing {
 		x.results = append(x.results, kept)
 	}
 	if c.byKey == nil {
-		c.byKey = map[string]*crossing{}
+		c.byKey, c.stable, c.passing = map[string]*crossing{}, stamp.Never, stamp.Never
 	}
 	c.byKey[string(key)], c.turns = x, append(c.turns, string(key))
 	return x
 }
 
-func (x *crossing) last() *keptResult { return &x.results[len(x.results)-1] }
+func (x *crossing) last() *KeptResult { return &x.results[len(x.results)-1] }
 
 // entryOf returns one that can be kept, for a record whose own may be nil.
 func entryOf(key []byte, r *Record, e *Entry) *Entry {
@@ -194,9 +241,11 @@ func entryOf(key []byte, r *Record, e *Entry) *Entry {
 }
 
 // add also drops the results that every view has a later one for.
-func (x *crossing) add(k keptResult, horizon *stamp.Vector) {
-	if i, found := slices.BinarySearchFunc(x.results, k.Version, func(o keptResult, v stamp.Version) int { return compareVersions(o.Version, v) }); !found {
+func (x *crossing) add(k KeptResult, horizon *stamp.Vector) {
+	if i, found := slices.BinarySearchFunc(x.results, k.Version, func(o KeptResult, v stamp.Version) int { return compareVersions(o.Version, v) }); !found {
 		x.results = slices.Insert(x.results, i, k)
+	} else if x.results[i].giveWayTo(k.Limit); x.results[i].Highest.Less(k.Highest) {
+		x.results[i].Highest = k.Highest
 	}
 	for settled := (View{At: *horizon}); len(x.results) > 1 && settled.admits(x.results[1].Entry); {
 		x.results = x.results[1:]
@@ -255,10 +304,13 @@ func (c *Crossings) Overruling(key []byte, shown *Record, view *View) *Entry {
 }
 
 // Tend goes through so many keys. It forgets one whose crossing no view can show any more, or that keep does not want.
-func (c *Crossings) Tend(s *Store, budget int, keep func(key []byte, wait *Wait, mended bool) bool) {
+func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wait, mended bool) bool) {
 	settled := View{At: s.Horizon}
 	for range min(budget, len(c.turns)) {
 		name := c.turns[0]
+		if c.left == 0 {
+			c.left, c.passing = len(c.turns), stamp.Never
+		}
 		c.turns = c.turns[1:]
 		x := c.byKey[name]
 		last := x.last()
@@ -266,10 +318,14 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(key []byte, wait *Wait,
 		top, _ := s.FindInMemory(last.Hash, last.Key, &Everything)
 		// A key with no record may have the write's tombstone on disk.
 		over := settled.admits(last.Entry) && !last.overrules(&shown) && (last.Version.Less(shown.Version) || last.Version == top.Version && !s.hasSpilled())
-		if over || !keep(last.Key, &x.Wait, last.Version == top.Version && !s.hasSpilled()) {
+		if over || !keep(last.Entry, &x.Wait, last.Version == top.Version && !s.hasSpilled()) {
 			delete(c.byKey, name)
+			c.tell(x, KeptResult{Entry: &Entry{Key: last.Key}})
 		} else {
-			c.turns = append(c.turns, name)
+			c.turns, c.passing = append(c.turns, name), min(c.passing, x.Stable)
+		}
+		if c.left--; c.left == 0 {
+			c.stable = c.passing
 		}
 	}
 	if len(c.turns) == 0 {

@@ -31,7 +31,7 @@ func TestOnlyAnOrdinaryWriteComesBetweenAResultAndAMessage(t *testing.T) {
 		var c Crossings
 		s.Add(e)
 		s.Add(stamped(0, longAgo+6, message))
-		if c.Note(s, e.Hash, e.Key, &result, nil, longAgo); (c.Overruling(e.Key, &message, &Everything) == nil) != (name == "a set") {
+		if c.Note(s, e.Hash, e.Key, &result, nil, Wait{Since: longAgo}); (c.Overruling(e.Key, &message, &Everything) == nil) != (name == "a set") {
 			t.Errorf("%s is misjudged", name)
 		}
 	}

@@ -70,9 +70,11 @@ const (
 	itemOfMessage = itemDates + 1
 	// itemOrdinary is the history's field of that name, as itemWrite is, unless the rest implies it.
 	itemOrdinary = itemOfMessage + 1
+	// itemValued comes last, but for the items of a fill. Its number is zero; see valued.go.
+	itemValued = itemOrdinary + 1
 
 	labelBits = 7
-	_         = uint(1<<labelBits - 1 - itemOrdinary)
+	_         = uint(1<<labelBits - 1 - itemValued)
 	// maxTime keeps an item within a varint.
 	maxTime = 1<<56 - 1
 )
@@ -84,7 +86,7 @@ const (
 //
 //go:noinline
 func (h *history) read(r *Record) {
-	last, hasWrite, hasOrdinary := r.Version.Time, false, false
+	last, hasWrite, hasOrdinary, hasValued := r.Version.Time, false, false, false
 	var data []byte
 	var head uint64
 	own := &h.own
@@ -137,6 +139,8 @@ func (h *history) read(r *Record) {
 			data = data[8:]
 		case label == itemOrdinary && len(data) >= 8:
 			h.ordinary, hasOrdinary, data = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, true, data[8:]
+		case label == itemValued:
+			data, hasValued = h.readValued(data), true
 		case label == itemPrior && len(data) >= 8:
 			h.prior, own, data = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, &h.priorDots, data[8:]
 		case label == itemReplaced && len(data) >= 8:
@@ -159,6 +163,9 @@ func (h *history) read(r *Record) {
 	}
 	if !hasOrdinary && !h.ofMessage {
 		h.ordinary = h.write
+	}
+	if !hasValued {
+		h.valued = h.impliedValued(r)
 	}
 }
 
@@ -241,6 +248,9 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	}
 	if h.evicted != 0 {
 		w.time(itemEvicted, h.evicted)
+	}
+	if h.valued != h.impliedValued(r) {
+		w.data = h.appendValued(w.data)
 	}
 	if r.Flags&Filled == 0 {
 		return w.data

@@ -16,7 +16,7 @@ func TestEveryPartOfAHistoryIsStored(t *testing.T) {
 		self{stamp.Version{}, Miss{Version: version(), Replaced: version(), Seen: dots(), Through: next(), Floor: next()}, next(), next(), digest{1, 2}, 3, true, next(), retiming{version(), next()}, Dates{version(), version(), version(), version()}, true},
 		past{
 			writes{version(), dots(), version(), dots(), dots()}, revisions{{4, next()}}, next(), rows{{5, next(), digest{6, 7}}},
-			marks{{Mark{version(), 8}, 9, next()}}, aims{fillAim{version(), retiming{version(), next()}, next()}, absenceAim{next(), next()}}, oldTouch{next(), longAgo, 10}, version(),
+			marks{{Mark{version(), 8}, 9, next()}}, aims{fillAim{version(), retiming{version(), next()}, next()}, absenceAim{next(), next()}}, oldTouch{next(), longAgo, 10}, version(), version(),
 		},
 	}
 	want.version = want.miss.Version.Plus(11)

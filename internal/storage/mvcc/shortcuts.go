@@ -29,6 +29,8 @@ func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 			label, number := splitItem(item)
 			if label == itemPrior && n > 0 && len(data) >= n+8 {
 				n += 8
+			} else if label == itemValued && e.Flags&Dead == 0 && endsWithValued(data[n:]) {
+				break
 			} else if n <= 0 || label >= itemSeen {
 				return nil, false
 			}
@@ -44,8 +46,13 @@ func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 				dots.Raise(stamp.Log(label%stamp.MaxLogs), last)
 			}
 		}
+		if e.Flags&Dead != 0 && (old.Flags&Dead != 0 || prior.Empty() != (old.Version.Time < j.forgotten)) {
+			return nil, false // its history may need an itemValued
+		}
 		w.prior(old.Version, &prior)
 		w.dots(itemBeaten, &beaten)
+	} else if e.Flags&Dead != 0 && old.Version.Time >= max(j.forgotten, 1) {
+		return nil, false
 	}
 	j.buffer = w.data
 	return w.data, true
@@ -73,5 +80,5 @@ func (s *Store) Replaced(e *Entry) bool {
 	}
 	mark, marked := FirstMark(&e.Record)
 	beatenMark := marked && e.Coordinator != 0 && !record.Version.Less(mark.Version) && bytes.Equal(e.History, mark.Record().History)
-	return (e.hasOwnDot() || beatenMark) && e.Rank() != all.write && e.Rank() != all.prior && e.Rank() != all.ordinary && all.beaten.At(e.log()) > e.From
+	return (e.hasOwnDot() || beatenMark) && e.Rank() != all.write && e.Rank() != all.prior && e.Rank() != all.ordinary && e.Rank() != all.valued && all.beaten.At(e.log()) > e.From
 }

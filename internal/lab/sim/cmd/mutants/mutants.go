@@ -48,7 +48,7 @@ var mutants = []mutant{
 	{"freshVersion", place, "lift := b.Since - grace + 1", "lift := b.Time"},
 	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},
 	{"noCrossings", "protocol/replica/crossing.go", "s.phase != wire.Active", "s.phase == wire.Active"},
-	{"reviveOverWrite", crossings, "k.limit = write", "_ = write"},
+	{"reviveOverWrite", crossings, "k.Limit = write", "_ = write"},
 	{"deleteOverCreation", crossings, "r.Expires < DatesOf(result).Created.Time", "false"},
 	{"creationOverDelete", crossings, "r.Expires < DatesOf(result).Created.Time", "DatesOf(result).Created.Time != 0"},
 	{"showOverruled", "protocol/replica/crossing.go", "if s.crossings.Any() {\n\t\treturn", "if false {\n\t\treturn"},

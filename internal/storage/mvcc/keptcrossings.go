@@ -1,0 +1,89 @@
+package mvcc
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Once the write of a crossing has settled, nothing else has its result. So crossings are part of
+// a replica's data: its journal has each change, and its checkpoints and copies have those that are open.
+
+// CrossingChange adds a result to the crossing of its Entry's key. If that is no result, it is another
+// record of the key, without its value. If it has no version either, the crossing has ended.
+type CrossingChange struct {
+	KeptResult
+	// Since and Stable are those of the crossing's Wait.
+	Since, Stable stamp.Time
+}
+
+func (c *Crossings) tell(x *crossing, k KeptResult) {
+	if c.Changed != nil {
+		c.Changed(&CrossingChange{k, x.Since, x.Stable})
+	}
+}
+
+// Keys returns those that have one.
+func (c *Crossings) Keys() []string { return slices.Sorted(maps.Keys(c.byKey)) }
+
+// Of yields the changes that make up a key's.
+func (c *Crossings) Of(key []byte) iter.Seq[*CrossingChange] {
+	return func(yield func(*CrossingChange) bool) {
+		x := c.byKey[string(key)]
+		for i := 0; x != nil && i < len(x.results) && yield(&CrossingChange{x.results[i], x.Since, x.Stable}); i++ {
+		}
+	}
+}
+
+// Redo makes a journalled change again. It does not look at the store's records, which a replay may have put off.
+func (c *Crossings) Redo(s *Store, change *CrossingChange) {
+	x := c.byKey[string(change.Key)]
+	switch {
+	case Decided(&change.Record):
+		if x == nil {
+			x = c.begin(change.Key, nil, nil)
+		}
+		x.add(change.KeptResult, &s.Horizon)
+	case x == nil:
+		return
+	case change.Version == stamp.Version{}:
+		delete(c.byKey, string(change.Key))
+		return
+	default:
+		x.meet(&change.Record)
+	}
+	c.setWait(x, Wait{Since: change.Since, Stable: change.Stable})
+}
+
+// Redone follows the last Redo.
+func (c *Crossings) Redone() {
+	if c.turns, c.left = c.Keys(), 0; !c.Any() {
+		c.Forget()
+	}
+}
+
+// Adopt takes a result from another replica's crossing, and judges it by all that the store has of its key.
+func (c *Crossings) Adopt(s *Store, change *CrossingChange) {
+	if !Decided(&change.Record) {
+		return
+	}
+	key, hash := change.Key, change.Hash
+	s.RecallAbsent(hash, key)
+	_, top := s.Find(hash, key, &Everything)
+	held := s.allOf(hash, key, top)
+	x := c.byKey[string(key)]
+	if x == nil {
+		later := slices.DeleteFunc(resultsAround(held, change.Version), func(e *Entry) bool { return !change.Version.Less(e.Version) })
+		x = c.begin(key, later, slices.Clone(held))
+	}
+	for _, other := range held {
+		change.meet(&other.Record)
+	}
+	x.add(change.KeptResult, &s.Horizon)
+	c.setWait(x, Wait{Since: max(x.Since, change.Since), Stable: change.Stable})
+	for _, k := range x.results {
+		c.tell(x, k)
+	}
+}

@@ -1,0 +1,47 @@
+# Crossings that were forgotten
+
+**Found by** an independent model that restarted a home's nodes in turn just after a partition, and lost half of 20,000 holds. The simulator's seeds 210000804, 210003616 and 210007742 of 51010681, and a model that checked a record of clients, found the rest.
+
+A result [overrules](blind-writes-against-decisions.md) a delete or a message that crossed it, and the home then writes it again. Each flaw here let the write win, or brought back a result that had ended.
+
+## The notes were only in memory
+
+Once the write has settled, the note of the crossing is all that has the result. A replica that started looked in its logs, which a backlog outgrows and which no checkpoint or copy has. A replica that was being rebuilt took no notes. And another region gave up its own after 100 ms and a little for each, though the home had not mended them, and though the home might be moving to it. That was seed 210000804.
+
+| option | why not |
+| --- | --- |
+| Keep the result in the winner's history | A history holds 64 KiB, and a value 1 MiB. Every overwrite of a decided key would pay. |
+| Let no overruled write settle | A replay settles early, in parallel, so it would need the same judgement on a store that is not whole. |
+| Note again during a replay | The same, and it would revive crossings that had ended. |
+| **Make the notes data** | |
+
+Only the last was built. The journal has each change of a crossing, in the batch of the record that caused it. Checkpoints and planned restarts write those that are open. A copy sends a key's crossing ahead of its record, and a replica takes notes in every phase.
+
+A crossing also holds its replica's stable time back. So no tombstone is purged under it, and other regions know from that time when the home has finished. They no longer guess how long it needs.
+
+## Two deletes
+
+The first story deleted each key twice, and still lost every hold. Two deletes that had settled together looked like a delete above a set, which is right to replace a result. So a history now keeps its highest write that is no delete.
+
+A first version stored that only in a run of deletes, and broke the law that the order of a join makes no difference. Ignoring whatever lies below an overruled delete was weighed too. But a decision may have read that set, and a replica that caught up by a copy would then bring the older result back.
+
+A set that has expired no longer passes for a delete.
+
+## Three smaller ones
+
+- **Seed 210003616.** An atomic write that is applied below a later write loses its dot. It lost the mark of its message with that, and so counted as an ordinary write between the result and the later message.
+- **Seed 210007742.** An ordinary write between the two was waiting on disk, where the note did not look. That region showed the result, and wrote it again when the home moved there. A new note now fetches its key's entries.
+- **A value was taken twice, with no fault.** About one far `DEL` in thirty did it to a busy queue. The last batch had taken the value, but the store lacked that result as yet, so the next batch read the one before from the note.
+
+## Cost
+
+- Each result and write of a key is journalled twice while its crossing is open.
+- Tombstones stay until the crossings of their time have ended. The home gives up on one after 30 s.
+- For a minute, a history has 2 more bytes if its value has expired or a fill has followed a delete, and 18 after two deletes in a row.
+- A delete of a key that has a tombstone takes the slower way through the join.
+
+## Tests
+
+`keptcrossings_test.go` in the simulator has a story for each, and each fails at 51010681. With one delete for each key, five of the six ways to disturb the home fail there.
+
+Seed 310002679 of that commit was the oracle's mistake. It took a delayed write for one of its caller's region, though it delivers that to the first.
