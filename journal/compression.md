@@ -91,6 +91,18 @@ A released dictionary still expands its values but packs no new one, so it leave
 
 **It costs memory and bandwidth.** Fares of 1.5 KB keep 0.41 of their size, up from 0.30, and those of 330 B 0.47, up from 0.37. Formats with no such labels gain only by the code and their own repeats. The figures elsewhere in this entry are from before. Data that is used as a field's name, and looks like one, can still get in.
 
+### Names that are data
+
+Two further rules were built, to keep out data that names a field. Each figure is the share of their size that 500 fares kept, after 3,000 had been sampled.
+
+| rule | 330 B | 1.5 KB | outcome |
+| --- | --- | --- | --- |
+| names that five keys share, as now | 0.46 | 0.41 | |
+| names that half of the samples share | 0.47 | 0.42 | It cures nothing, since one person's bookings may be all of a sample. It would also train on no kind of value that is in a minority. |
+| no text at all, only the code | 0.71 | 0.56 | No name gets in. But such values take 38 to 55% more memory, so a cluster that was sized for the last release and is over about half full would refuse writes once they were rewritten. |
+
+Neither was kept. `TestADictionaryHasNoDataThatNamesAField` is still expected to fail. A dictionary that no value uses leaves the journal at the next checkpoint, and memory at a restart.
+
 ## Hot and incompressible values
 
 A value that misses its slot twice running is kept expanded, up to 4 MB in all. The key is the packed bytes, so nothing needs invalidating. A hit takes 30 ns, against 1 to 4 µs. The booking workload shows no gain from it (the table above).
