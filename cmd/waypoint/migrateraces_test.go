@@ -147,13 +147,12 @@ func TestAMigrationSucceedsBesideAFlagThatComesAndGoes(t *testing.T) {
 	}
 }
 
-// This is expected to fail, for a known issue; see journal/gaps-in-the-tools.md.
 func TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay(t *testing.T) {
 	t.Parallel()
 	b := startBothCaches(t, 1)
-	b.changeOld("SADD admins zed ada mallory", "HSET login user ada code 4711")
+	b.changeOld("SADD admins zed ada mallory", "HSET login user ada code 4711", "ZADD ranks 1 ada")
 	// Each of these reaches both caches between the read of its key and the copy.
-	read := map[string]string{"SMEMBERS": "SREM admins mallory", "HGETALL": "HDEL login code"}
+	read := map[string]string{"SMEMBERS": "SREM admins mallory", "HGETALL": "HDEL login code", "ZRANGE": "ZREM ranks ada"}
 	out, err := b.migrate(func(asked string) {
 		for verb, command := range read {
 			if strings.Contains(asked, verb) {
@@ -162,24 +161,19 @@ func TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay(t *testing.T) {
 			}
 		}
 	})
-	for _, key := range []string{"admins", "login"} {
-		if difference := b.difference(key); err != nil && len(read) == 0 && strings.Contains(out, `differs: "`+key) {
-			t.Log("expected to fail:", difference)
-		} else {
-			t.Errorf("this passes now, or fails in another way; the import gave %v, and %s:\n%s", err, difference, out)
+	for _, key := range []string{"admins", "login", "ranks"} {
+		if difference := b.difference(key); err != nil || len(read) > 0 || difference != "" {
+			t.Errorf("%q were left; the import gave %v, and %s:\n%s", read, err, difference, out)
 		}
 	}
 }
 
-// This is expected to fail, for a known issue.
 func TestAMigrationOverwritesADecidedKeyWithALargeString(t *testing.T) {
 	t.Parallel()
 	b := startBothCaches(t, 1)
 	b.old.Do("SET", "page", strings.Repeat("x", 2<<20))
 	b.change(0, "SET page new NX")
-	if out, err := b.migrate(func(string) {}, "--overwrite"); err != nil && strings.Contains(out+err.Error(), `PUT "page"`) {
-		t.Log("expected to fail:", err)
-	} else {
-		t.Errorf("this passes now, so make it an ordinary test; the import gave %v:\n%s", err, out)
+	if out, err := b.migrate(func(string) {}, "--overwrite"); err != nil || b.difference("page") != "" {
+		t.Errorf("the import gave %v:\n%s", err, out)
 	}
 }

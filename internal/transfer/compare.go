@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
@@ -24,6 +25,8 @@ type pair struct {
 	copied, skipped bool
 	// mended says that it has been stored again.
 	mended bool
+	// overtaken says that the source lost some entry of a collection just as this migration stored it.
+	overtaken bool
 	// changes counts the looks of this round at which it did not stand still. ChangedAt is the last, and stood counts those since.
 	changes, stood int
 	changedAt      time.Time
@@ -43,6 +46,7 @@ func (m *migration) look(ctx context.Context, r *region, pairs []*pair) error {
 	keys, pairOf, asked := make([]string, len(pairs)), make(map[string]*pair, len(pairs)), map[*primary][]Row{}
 	for i, p := range pairs {
 		keys[i], pairOf[p.key], p.ours, p.theirs = p.key, p, nil, nil
+		_, p.overtaken = m.overtaken.Load(p.key)
 		if from := m.source.primaryOf(p.key); from != nil {
 			asked[from] = append(asked[from], Row{Key: p.key})
 		}
@@ -65,6 +69,9 @@ func (m *migration) look(ctx context.Context, r *region, pairs []*pair) error {
 			}
 			return nil
 		})
+		if err == nil && slices.ContainsFunc(keys, func(row Row) bool { return pairOf[row.Key].theirs == nil }) {
+			err = from.vouch(ctx)
+		}
 	}
 	return err
 }
@@ -100,11 +107,13 @@ func (p *pair) wasSetSince(before *pair) bool {
 }
 
 // mendable reports whether the source's state may replace ours. Without overwrite, that must lose nothing
-// that a client has written here. Nothing but the migration's own fill is ever deleted.
+// that a client has written here. Nothing but the migration's own copy is ever deleted.
 func (p *pair) mendable(overwrite bool) bool {
 	switch ours, theirs := p.ours, p.theirs; {
 	case ours != nil && ours.Kind == Loaded && p.copied:
 		return true
+	case p.overtaken && ours != nil && ours.Kind == Decided && (theirs == nil || theirs.within(ours)) && p.lastRound == p.fingerprint():
+		return true // both have stood still for a round, so no pop is on its way
 	case theirs == nil || overwrite:
 		return theirs != nil
 	case ours == nil || !ours.Kind.ofDecision():

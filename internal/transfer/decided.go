@@ -17,6 +17,9 @@ import (
 type rowFinder func(token string) (*Row, error)
 
 func (l *Loader) putCommand(row *Row, options ...string) []string {
+	if row.Kind == Ended {
+		return []string{"DEL", row.Key}
+	}
 	return l.withExpiry(append([]string{"PUT", row.Key, row.Type.String(), string(row.Value)}, options...), row)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -95,6 +96,8 @@ type migration struct {
 	source *walk
 	// home is the region whose keys are at hand.
 	home Region
+	// overtaken has the keys that are so, as in a pair.
+	overtaken sync.Map
 	// The rest is guarded by the Loader's mu while the lanes work.
 
 	// copied has the hashes of the keys that it has stored, in order once they are all there.
@@ -185,7 +188,7 @@ func (c *batchCopy) copyOnce(ctx context.Context, loads [][]string, try int) (ag
 		again = append(again, cancelled...)
 		return err
 	}, func(key string) error {
-		done, err := c.putIfUnchanged(ctx, c.r, key, func(string) (*Row, error) { return c.from.readCollection(ctx, key) }, "NX")
+		done, err := c.putCopy(ctx, c.r, key, func() (*Row, error) { return c.from.readCollection(ctx, key) }, "NX")
 		c.pairs[key].copied, c.pairs[key].skipped = done.Cached > 0, done.Skipped > 0
 		c.count(done)
 		return err

@@ -59,11 +59,18 @@ type walk struct {
 type primary struct {
 	*walk
 	server valkey.Client
+	// addr is empty unless it is in a cluster. RunID and role are what its INFO first said.
+	addr, runID, role string
 	// own is nil unless it is in a cluster.
 	own *slots
 	// timesFields and hasEvicted are what its INFO last said: that some field of a hash has a TTL, and that it has evicted a key.
 	timesFields, hasEvicted bool
 }
+
+var (
+	errSlotsMoved = errors.New("its slots changed hands while it was read, so keys may be missing; run this again")
+	errReplaced   = errors.New("it was restarted or replaced while it was read, so keys may be missing; run this again")
+)
 
 // visitor does the work on one primary.
 type visitor func(context.Context, *primary) error
@@ -130,7 +137,7 @@ func (w *walk) cluster(ctx context.Context, visit visitor) error {
 		var silent error
 		walked := false
 		for addr, server := range servers {
-			p := &primary{walk: w, server: server}
+			p := &primary{walk: w, server: server, addr: addr}
 			before, err := p.ownership(ctx)
 			if err != nil {
 				silent = errors.Join(silent, fmt.Errorf("%s: %w", addr, err))
@@ -173,19 +180,25 @@ func (p *primary) allSlots(ctx context.Context, before *ownership, visit visitor
 	}
 	after, err := p.ownership(ctx)
 	if err == nil && (before.own.outside(&after.own) > 0 || before.epoch != after.epoch) {
-		return errors.New("its slots changed hands while it was read, so keys may be missing; run this again")
+		return errSlotsMoved
 	}
 	return err
 }
 
-// info returns the server's INFO by field.
-func (p *primary) info(ctx context.Context) (map[string]string, error) {
+// askInfo returns the server's INFO by field.
+func (p *primary) askInfo(ctx context.Context) (map[string]string, error) {
 	text, err := p.do(ctx, p.server.B().Info().Build())[0].ToString()
 	fields := map[string]string{}
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
 		fields[name] = value
 	}
+	return fields, err
+}
+
+// info is askInfo, and notes what that says of the keys.
+func (p *primary) info(ctx context.Context) (map[string]string, error) {
+	fields, err := p.askInfo(ctx)
 	p.timesFields, p.hasEvicted = timedFields.MatchString(fields[p.database]), cmp.Or(fields["evicted_keys"], "0") != "0"
 	return fields, err
 }
@@ -203,6 +216,11 @@ func (p *primary) all(ctx context.Context, visit visitor) error {
 	if err := cmp.Or(p.vet(before), p.vetClock(before, asked)); err != nil {
 		return err
 	}
+	// A migration walks twice, and a server that has restarted in between may have come back empty.
+	p.runID, p.role = before["run_id"], before["role"]
+	if slices.ContainsFunc(p.visited, func(earlier *primary) bool { return earlier.addr == p.addr && earlier.runID != p.runID }) {
+		return errReplaced
+	}
 	p.visited = append(p.visited, p)
 	if err := visit(ctx, p); err != nil {
 		return err
@@ -211,12 +229,25 @@ func (p *primary) all(ctx context.Context, visit visitor) error {
 	switch {
 	case err != nil:
 		return err
-	case after["run_id"] != before["run_id"] || after["role"] != before["role"]:
-		return errors.New("it was restarted or replaced while it was read, so keys may be missing; run this again")
+	case p.wasReplaced(after):
+		return errReplaced
 	case after["evicted_keys"] != before["evicted_keys"]:
 		p.Warn("the source is full, and evicted keys while it was read; raise its maxmemory to keep them all")
 	}
 	return nil
+}
+
+func (p *primary) wasReplaced(info map[string]string) bool {
+	return info["run_id"] != p.runID || info["role"] != p.role
+}
+
+// vouch fails unless the server is still the primary that was walked. Only then do its misses mean anything.
+func (p *primary) vouch(ctx context.Context) error {
+	info, err := p.askInfo(ctx)
+	if err == nil && p.wasReplaced(info) {
+		return errReplaced
+	}
+	return err
 }
 
 // vet judges by a server's INFO whether it has the keys that are meant.

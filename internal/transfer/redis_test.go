@@ -39,6 +39,11 @@ func freePort(t *testing.T) string {
 
 func startSource(t *testing.T, flags ...string) *source {
 	s := &source{port: freePort(t)}
+	s.start(t, flags...)
+	return s
+}
+
+func (s *source) start(t *testing.T, flags ...string) {
 	addr := "127.0.0.1:" + s.port
 	s.url = "redis://" + addr
 	flags = append([]string{"--bind", "127.0.0.1", "--port", s.port, "--save", "", "--repl-diskless-sync-delay", "0"}, flags...)
@@ -63,7 +68,6 @@ func startSource(t *testing.T, flags ...string) *source {
 		s.Conn = resptest.Wrap(t, c)
 		return true
 	})
-	return s
 }
 
 func (s *source) says(text string, command ...string) bool {

@@ -65,7 +65,9 @@ func (p *primary) read(ctx context.Context, keys []Row, sink timedSink, other fu
 		size, err := reply.AsInt64()
 		p.leftOut.Delete(keys[i].Key)
 		switch key := keys[i].Key; {
-		case refusedAs(err, "MOVED"): // a resharding left it behind, so no client can read it; allSlots checks the slots
+		case refusedAs(err, "MOVED") && p.own != nil && !p.own[keyspace.Slot([]byte(key))]: // a resharding left it behind, so no client can read it
+		case refusedAs(err, "MOVED"):
+			return errSlotsMoved
 		case size > keyspace.MaxValueBytes || !fits(&keys[i]):
 			p.leaveOut(key)
 		case refusedAs(err, "WRONGTYPE"):
