@@ -24,4 +24,4 @@ The replica has no value to give a new TTL. It can leave the others' copies alon
 
 ## `DBSIZE`
 
-It counts an expired key until that is freed, as Redis does. It also omits writes that wait on a full node's disk. To count those, a replica would have to read them all and look up each key, for every call. To refuse would take the figure away just when an operator needs it. Neither was built, and `TestACountIncludesTheWritesThatWaitOnDisk` is an expected failure.
+It counts an expired key until that is freed, as Redis does. It also omitted writes that wait on a full node's disk. A replica that has such writes now says so, and its shard is counted a page at a time, by the code that lists keys. A page means the same at every replica, so hedges still work. `DBSIZE` then takes as long as a `SCAN` of that shard. To refuse would have taken the figure away just when an operator needs it. `TestACountIncludesTheWritesThatWaitOnDisk` shows it.

@@ -24,18 +24,3 @@ func TestAWriteOutlivesAFillThatHasSteppedOverItsID(t *testing.T) {
 		}
 	})
 }
-
-func TestACountIncludesTheWritesThatWaitOnDisk(t *testing.T) {
-	expectFailure(t, "DBSIZE on a full node", "keys were counted", Chaos, []int{3, 3}, tight, func(w *world) {
-		m, mend := w.machines[0], w.isolateRegion(1)
-		for _, region := range w.regions {
-			w.offerFillers(region[0], 24, 40*ms)
-		}
-		mend()
-		w.runFor(2 * second)
-		w.expectFillers(m)
-		if count := w.await(m, &gateway.Op{Kind: gateway.Count, Plain: true}); count.Err == nil && count.Cursor < uint64(len(w.fillerKeys)) {
-			w.failf("%d of %d keys were counted", count.Cursor, len(w.fillerKeys))
-		}
-	})
-}

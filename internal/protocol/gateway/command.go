@@ -54,6 +54,7 @@ var kinds = [kindCount]struct {
 	Pin:       {blank[pin], 0},
 	Stamp:     {blank[stamping], 0},
 	Decide:    {blank[decide], writes | oneKey | undated},
+	Freeze:    {blank[freeze], 0},
 	tallying:  {blank[polling], 0},
 	finishing: {blank[finisher], 0},
 	checking:  {blank[markSearch], 0},

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -20,9 +22,12 @@ type count struct {
 	basic
 	// latest covers the open records that the round has found.
 	latest stamp.Time
+	// toPage has, for each shard that must be counted in pages, the position of its next.
+	toPage map[keyspace.Shard]uint64
 }
 
 func (c *count) start(g *Gateway) {
+	c.toPage = map[keyspace.Shard]uint64{}
 	if g.everyShard(c.Op); g.plan(c.Op, nil) {
 		c.ask(g, stamp.Never)
 	}
@@ -35,12 +40,38 @@ func (c *count) ask(g *Gateway, upTo stamp.Time) {
 	g.startRound(c.Op, wire.Count)
 }
 
-func (c *count) absorb(_ *Gateway, _ *part, m *wire.Reply) {
+func (c *count) describe(p *part) *wire.Request {
+	c.request.Position = c.toPage[p.shard]
+	return &c.request
+}
+
+func (c *count) absorb(_ *Gateway, p *part, m *wire.Reply) {
 	c.Cursor, c.latest = c.Cursor+m.Count, max(c.latest, m.Safe)
+	switch {
+	case m.Position == 0:
+		delete(c.toPage, p.shard)
+	case c.request.Paged:
+		c.toPage[p.shard] = m.Position
+	default:
+		c.toPage[p.shard] = 0
+	}
+}
+
+// askForPages asks each shard that has one left for its next page.
+func (c *count) askForPages(g *Gateway) {
+	c.parts = slices.DeleteFunc(c.parts, func(p part) bool {
+		_, left := c.toPage[p.shard]
+		return !left
+	})
+	c.Token.Saw(&c.past, c.now)
+	c.request.Paged, c.deadline = true, max(c.deadline, g.env.Mono+g.readWait(c.Op))
+	g.startRound(c.Op, wire.Count)
 }
 
 func (c *count) next(g *Gateway) {
 	switch upTo := c.request.OpenUpTo; {
+	case upTo == 0 && len(c.toPage) > 0:
+		c.askForPages(g)
 	case upTo == 0:
 		c.Token.Saw(&c.past, c.now)
 		g.finish(c.Op, nil)

@@ -66,6 +66,10 @@ func (g *Gateway) startSnapshot(l *look) {
 // and the time are the same, it is sent only at the next tick: this node's own replica would otherwise
 // answer alike without end.
 func (l *look) retake(g *Gateway) {
+	if l.Exact != nil {
+		g.finish(l.Op, ErrThawed)
+		return
+	}
 	req, queued := &l.request, len(g.ready)
 	view, now := req.Cut, req.Now
 	g.counts.SnapshotRetries++

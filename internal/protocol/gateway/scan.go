@@ -22,11 +22,17 @@ func (c *scan) check(g *Gateway) error {
 
 func (c *scan) start(g *Gateway) {
 	c.parts = append(c.parts, part{shard: ScanShard(c.Cursor)})
-	if g.plan(c.Op, nil) {
-		c.request.Position = scanPosition(c.Cursor)
+	if !g.plan(c.Op, nil) {
+		return
+	}
+	if c.request.Position = scanPosition(c.Cursor); c.Exact != nil {
+		g.startExact(c.Op, wire.List)
+	} else {
 		g.startRound(c.Op, wire.List)
 	}
 }
+
+func (c *scan) retake(g *Gateway) { g.finish(c.Op, ErrThawed) }
 
 func (c *scan) absorb(g *Gateway, p *part, m *wire.Reply) {
 	for i := range m.Values {
@@ -39,7 +45,9 @@ func (c *scan) absorb(g *Gateway, p *part, m *wire.Reply) {
 }
 
 func (c *scan) next(g *Gateway) {
-	c.Token.Saw(&c.past, c.now)
+	if c.Exact == nil {
+		c.Token.Saw(&c.past, c.now)
+	}
 	g.finish(c.Op, nil)
 }
 

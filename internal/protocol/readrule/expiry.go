@@ -20,6 +20,9 @@ import (
 // toExtend is ample for an extension to reach two replicas, from when it found its value.
 const toExtend = 10 * stamp.Millisecond
 
+// SureOfExpiries returns a time to judge deadlines by, such that a view with this local time need never be raised.
+func SureOfExpiries(local stamp.Time) stamp.Time { return max(local-toExtend, 0) }
+
 // showEnd adds to the reply what follows from showing that the key which was last found has no value.
 func (rd *Reading) showEnd(hash uint64, key []byte) {
 	r, reply, home := &rd.key.Record, &rd.Reply, rd.st.Home

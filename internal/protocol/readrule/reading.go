@@ -66,7 +66,7 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 	if st.liftsPastCut(&req.Cut) {
 		return Wait
 	}
-	if req.Verb == wire.Snapshot {
+	if req.Verb == wire.Snapshot || req.Exact {
 		rd.View, rd.Now = mvcc.View{At: req.Cut, Guessed: req.Read.Guessed}, req.Now
 		if !req.Cut.Covers(&rd.Need) || !req.Cut.Covers(&st.Horizon) || st.Seals.Exceeded(&req.Cut) {
 			rd.Begin(req.ID, wire.Raise).Past = st.Floor
@@ -83,7 +83,7 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 	if !st.Watermark.Covers(&rd.Need) {
 		return Wait
 	}
-	if req.Verb >= wire.Fresh {
+	if req.Verb >= wire.Fresh && !req.Exact {
 		rd.View.At[st.Home] = stamp.Never
 		rd.View.Fresh, rd.View.Region = true, st.Home
 	}

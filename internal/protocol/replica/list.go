@@ -13,30 +13,48 @@ import (
 // different ones. Each step covers all of its range, settled or not, since the
 // replicas settle a key at different times.
 func (s *versions) list(position uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
+	reply.Position = s.visitPage(position, view, func(hash uint64, key []byte, record *mvcc.Record) {
+		// A commit record may set or delete a key that is marked.
+		if marked := len(s.ruled().Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(record, now) && !mvcc.IsNoRow(record) {
+			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
+		}
+	})
+}
+
+// visitPage visits each key of a step once, with the record that a read would show. It returns the next position.
+func (s *versions) visitPage(position uint64, view *mvcc.View, visit func(hash uint64, key []byte, record *mvcc.Record)) (next uint64) {
 	keys, next := s.page(position, view) // which has copies of settled keys, since finding one may replace its record
 	met := map[string]bool{}
 	for _, key := range keys {
-		if met[string(key)] || keyspace.Reserved(key) {
-			continue
-		}
-		met[string(key)] = true
-		hash := keyspace.Hash(key)
-		record, _ := s.store.Find(hash, key, view)
-		// A commit record may set or delete a key that is marked.
-		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) && !mvcc.IsNoRow(&record) {
-			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
+		if !met[string(key)] && !keyspace.Reserved(key) {
+			met[string(key)] = true
+			hash := keyspace.Hash(key)
+			record, _ := s.ruled().Find(hash, key, view)
+			visit(hash, key, &record)
 		}
 	}
-	reply.Position = next
+	return next
 }
 
-// answerCount answers a wire.Count. It counts the keys that have a value, expired or not, and takes
-// no account of spilled entries, which it would have to read from disk.
-func (s *versions) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
-	if upTo == 0 {
+// answerCount answers a wire.Count. It counts the keys that have a value, expired or not.
+func (s *versions) answerCount(req *wire.Request, view *mvcc.View, reply *wire.Reply) {
+	switch {
+	case req.OpenUpTo != 0:
+		s.findOpenCommits(req.OpenUpTo, view, reply)
+	case req.Paged:
+		reply.Position = s.visitPage(req.Position, view, func(_ uint64, _ []byte, record *mvcc.Record) {
+			if record.Flags&mvcc.Dead == 0 {
+				reply.Count++
+			}
+		})
+	case s.store.SpillMayShow(view) || s.crossings.Any(): // the store's own count knows of neither
+		reply.Position = 1
+	default:
 		reply.Count = uint64(s.store.Count(view))
-		return
 	}
+}
+
+func (s *versions) findOpenCommits(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
 	for mark, at := range s.store.CommitRecords() {
 		if at > upTo {
 			continue

@@ -16,6 +16,9 @@ const rankedPageBytes = 512 << 10
 // spilledPageKeys is about how many keys a page of pageByHash reads from disk.
 const spilledPageKeys = 512
 
+// Each page looks at every unsettled entry, so it grows with their number.
+const unsettledPerListed, maxExtraListed = 64, 2048
+
 // page returns the keys of one step of a listing, live or not and some twice, and the next position.
 func (s *versions) page(position uint64, view *mvcc.View) (keys [][]byte, next uint64) {
 	switch cursor, rank := table.SplitPosition(position); {
@@ -31,7 +34,9 @@ func (s *versions) page(position uint64, view *mvcc.View) (keys [][]byte, next u
 // pageByHash stops short of any district with displaced keys, and of more spilled keys than it may read.
 func (s *versions) pageByHash(cursor uint64, view *mvcc.View) (keys [][]byte, next uint64) {
 	end := cursor
-	for more := true; more; more = end != 0 && len(keys) < listBatch {
+	_, unsettled, _ := s.store.Sizes()
+	batch := listBatch + min(unsettled/unsettledPerListed, maxExtraListed)
+	for more := true; more; more = end != 0 && len(keys) < batch {
 		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { keys = append(keys, bytes.Clone(key)) })
 	}
 	scanned := cmp.Or(end, table.Cursors)

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+func (w *world) readExactly(m *machine, key string, view token.Token) *gateway.Op {
+	return w.do(m, key, gateway.Op{Kind: gateway.Get, Plain: true, Token: view, Exact: &view.Cut})
+}
+
+func TestAFreezeKeepsItsViewAtEveryReplicaUntilItLapses(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		near, far := w.regions[0][0], w.regions[1][0]
+		set := func(m *machine, key, value string) {
+			w.must(m, key, gateway.Op{Kind: gateway.Set, Plain: true, Value: []byte(value)})
+		}
+		expect := func(view token.Token, want string) {
+			for _, m := range w.regions[0] {
+				if read := w.readExactly(m, "fare", view); read.Err != nil || string(read.Results[0].Value) != want {
+					w.failf("%v reads %+v, %v; want %s", m, read.Results, read.Err, want)
+				}
+			}
+		}
+		set(far, "fare", "399")
+		start := w.must(near, "", gateway.Op{Kind: gateway.Sync, Marks: token.Marks{token.Everywhere}}).Token
+		first := w.must(near, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
+		set(far, "fare", "455")
+		set(near, "tax", "30")
+		w.runFor(3 * second)
+		expect(first, "399")
+		if err := w.scanFor(near, "tax", gateway.Op{Token: first, Exact: &first.Cut}); !errors.Is(err, errNotListed) {
+			w.failf("a listing for a later key ends with %v", err)
+		}
+
+		// The second freeze outlasts the first, and keeps nothing of its view.
+		later := w.must(near, "", gateway.Op{Kind: gateway.Freeze, Token: first}).Token
+		w.must(near, "fare", gateway.Op{Kind: gateway.Del, Plain: true})
+		w.runFor(3 * second)
+		expect(later, "455")
+		if err := w.scanFor(near, "fare", gateway.Op{Token: later, Exact: &later.Cut}); err != nil {
+			w.failf("a listing for a key that was deleted later ends with %v", err)
+		}
+		read, scan := w.readExactly(near, "fare", first).Err, w.scanFor(near, "fare", gateway.Op{Token: first, Exact: &first.Cut})
+		if !errors.Is(read, gateway.ErrThawed) || !errors.Is(scan, gateway.ErrThawed) {
+			w.failf("after the first freeze, a read ends with %v and a listing with %v", read, scan)
+		}
+	})
+}
