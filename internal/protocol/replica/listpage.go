@@ -55,7 +55,7 @@ func (s *versions) pageByHash(cursor uint64, view *mvcc.View) (keys [][]byte, ne
 	return keys, end % table.Cursors
 }
 
-// pageByRank returns a district's keys from a rank on. It must look at them all, so its pages are long.
+// pageByRank returns a district's keys from a rank on, as far as the table's step goes.
 func (s *versions) pageByRank(district, from uint64, view *mvcc.View) (keys [][]byte, next uint64) {
 	type rankedKey struct {
 		rank uint64
@@ -68,8 +68,9 @@ func (s *versions) pageByRank(district, from uint64, view *mvcc.View) (keys [][]
 		}
 	}
 	end := district + table.DistrictCursors
-	s.store.Range(district, end, func(key []byte, _ mvcc.Record) { visit(key) })
+	endRank := s.store.RangeByRank(district, from, visit)
 	s.visitUnsettled(district, end, view, visit)
+	left = slices.DeleteFunc(left, func(k rankedKey) bool { return k.rank >= endRank })
 	slices.SortFunc(left, func(a, b rankedKey) int { return cmp.Compare(a.rank, b.rank) })
 	size := 0
 	for i, k := range left {
@@ -77,6 +78,9 @@ func (s *versions) pageByRank(district, from uint64, view *mvcc.View) (keys [][]
 			return keys, table.RankedPosition(district, k.rank)
 		}
 		keys, size = append(keys, bytes.Clone(k.key)), size+wireBytes(k.key, nil)
+	}
+	if endRank < table.Ranks {
+		return keys, table.RankedPosition(district, endRank)
 	}
 	return keys, end % table.Cursors
 }
