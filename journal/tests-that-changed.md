@@ -592,3 +592,7 @@ No second model has read these.
 | test | change | the flaw that fails it |
 | --- | --- | --- |
 | The tests of long links | A sample of the backlog was only compared between nodes. Each of its keys must now also have a value that was written to it. | One of the backlog's writes in a hundred is stored as a delete. |
+`TestAPageOfCraftedKeysTakesNoMoreForThoseAfterIt` was an expected failure, and is now an ordinary test with the same bound.
+| The region of a delayed write of a mixed key, in the simulator's oracle | It is the first region, where the write is delivered, and not its caller's. So plain calls there must follow it, and those elsewhere need not. | Seed 310002679 of 51010681 was blamed wrongly. |
+- `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay` and `TestAMigrationOverwritesADecidedKeyWithALargeString` were expected failures, and now demand success.
+- `TestACountIncludesTheWritesThatWaitOnDisk` was an expected failure, and now demands the exact count.
