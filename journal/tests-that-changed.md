@@ -596,3 +596,4 @@ No second model has read these.
 | The region of a delayed write of a mixed key, in the simulator's oracle | It is the first region, where the write is delivered, and not its caller's. So plain calls there must follow it, and those elsewhere need not. | Seed 310002679 of 51010681 was blamed wrongly. |
 - `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay` and `TestAMigrationOverwritesADecidedKeyWithALargeString` were expected failures, and now demand success.
 - `TestACountIncludesTheWritesThatWaitOnDisk` was an expected failure, and now demands the exact count.
+| Three expected failures, in `wire`, `control` and `relay` | They passed whether their bug showed or not. Each now fails if it does not. | Not tried. |

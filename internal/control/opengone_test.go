@@ -21,6 +21,8 @@ func TestANodeThatWasDownWhileRegionsRetiredEachOtherGoesOn(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if !absent.running() {
 			c.Log("expected to fail: the node stops again, though it can reach its own region")
+		} else {
+			c.Error("this passes now, so make it an ordinary test")
 		}
 	})
 }

@@ -21,6 +21,8 @@ func TestAnEntryHoldsNoMoreThanItCounts(t *testing.T) {
 	small, large := *entries[0], weak.Make(&entries[1].Value[0])
 	if runtime.GC(); large.Value() != nil {
 		t.Logf("expected to fail, for a known issue: an entry of %d bytes keeps 60 KiB of its frame", small.Bytes())
+	} else {
+		t.Error("this passes now, so make it an ordinary test")
 	}
 	runtime.KeepAlive(small.Key)
 }
