@@ -39,6 +39,7 @@ func (s *Replica) KeepRest(w *wire.Writer) {
 		})
 		w.Put(s.shard, state)
 	}
+	s.keepCrossings(w)
 	name := s.checkpoint.checkpointNamed
 	if w.Put(s.shard, &wire.State{Step: checkpointName, Life: name}); s.checkpoint.checkpointing {
 		name = 0
