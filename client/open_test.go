@@ -13,14 +13,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-func expectFailure(t *testing.T, failed bool, bug string) {
-	t.Helper()
-	if failed {
-		t.Skip("expected to fail: " + bug)
-	}
-	t.Error("this passes now, so make it an ordinary test")
-}
-
 func TestStreamThatOpensBeforeAnyCallHasTheMarkOfTheClusterThatItUses(t *testing.T) {
 	var header string
 	synctest.Test(t, func(t *testing.T) {
@@ -32,7 +24,7 @@ func TestStreamThatOpensBeforeAnyCallHasTheMarkOfTheClusterThatItUses(t *testing
 		header = testutil.Must(client.SessionFrom(ctx)).Stream().Open()
 		must(t, c.Set(ctx, "k", nil, 0))
 	})
-	expectFailure(t, !strings.Contains(header, token.Mark{Cluster: 7, Regions: 1}.String()), "nothing yet says which client the session will call")
+	testutil.ExpectFailure(t, !strings.Contains(header, token.Mark{Cluster: 7, Regions: 1}.String()), "nothing yet says which client the session will call")
 }
 
 func TestAnOldTokenFitsWithAMarkAfterARestart(t *testing.T) {
@@ -42,7 +34,7 @@ func TestAnOldTokenFitsWithAMarkAfterARestart(t *testing.T) {
 		old.Cut[r], old.Before[r] = now-30*86_400*stamp.Second, now-30*86_400*stamp.Second
 	}
 	session := testutil.Must(client.Import(token.Marks{{Cluster: 7, Regions: 1, Era: now}}.JoinTo(old.String())))
-	expectFailure(t, len(session.Export()) > 171, "it has two times for each region, and a mark that names its era")
+	testutil.ExpectFailure(t, len(session.Export()) > 171, "it has two times for each region, and a mark that names its era")
 }
 
 func TestACalleesReplyGivesATimeToTheFallbackThatItWasSent(t *testing.T) {
@@ -51,5 +43,5 @@ func TestACalleesReplyGivesATimeToTheFallbackThatItWasSent(t *testing.T) {
 	reply.Cluster = 7
 	reply.DateBypass(stamp.Second)
 	must(t, session.MergeReply(sent, []string{reply.String()}))
-	expectFailure(t, token.UndatedBypass(session.Export()) != "", "the same fallback may have happened again meanwhile")
+	testutil.ExpectFailure(t, token.UndatedBypass(session.Export()) != "", "the same fallback may have happened again meanwhile")
 }

@@ -16,14 +16,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-func expectFailure(t *testing.T, failed bool, bug string) {
-	t.Helper()
-	if failed {
-		t.Skip("expected to fail: " + bug)
-	}
-	t.Error("this passes now, so make it an ordinary test")
-}
-
 func TestTokenStaysShortThoughACalleeDropsTheSender(t *testing.T) {
 	origin := restarting(t)
 	server := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -34,7 +26,7 @@ func TestTokenStaysShortThoughACalleeDropsTheSender(t *testing.T) {
 	for range 20 {
 		testutil.Must(read(ctx, wphttp.Transport{}, server.URL))
 	}
-	expectFailure(t, len(testutil.Must(client.SessionFrom(ctx)).Export()) > 171, "its response looks like a cache's copy")
+	testutil.ExpectFailure(t, len(testutil.Must(client.SessionFrom(ctx)).Export()) > 171, "its response looks like a cache's copy")
 }
 
 func TestResponseInManyPartsLeavesABrowserNoMark(t *testing.T) {
@@ -46,7 +38,7 @@ func TestResponseInManyPartsLeavesABrowserNoMark(t *testing.T) {
 		}
 	})
 	wphttp.Handler(large, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
-	expectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
+	testutil.ExpectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
 }
 
 // Echo's error handler runs once the middleware has returned, and behind its Gzip has the original writer.
@@ -56,5 +48,5 @@ func TestTokenCoversAnErrorHandlerThatHasTheOriginalWriter(t *testing.T) {
 	wphttp.Handler(failing, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
 	sessiontest.Write(ctx, t, 1)
 	w.WriteHeader(http.StatusForbidden)
-	expectFailure(t, w.Header().Get(client.Header) == token.New, "none of the middleware's code runs after that write")
+	testutil.ExpectFailure(t, w.Header().Get(client.Header) == token.New, "none of the middleware's code runs after that write")
 }
