@@ -35,6 +35,34 @@ A third model then found two clients that never left the node. The asyncio clien
 
 **Cost.** A transaction of redis-py at such a node fails once with `TryAgainError`. A client with no name loses the writes of a pipeline whose first read is refused, even on healthy shards.
 
-**What is left.** After a hang-up, the asyncio client also resends a pipeline's commands that had answered 0 or nil on other nodes, and closes its other connections under their writes. A pipeline gets that hang-up if its only command for the node is one that many callers send. So about 2 in 1,000 such pipelines still counted twice at a drain. No test shows that. redis-py with no name, or older than 5.0, still gets `CLUSTERDOWN` and `MASTERDOWN`, since it cannot be told from ioredis. go-redis's pipeline is not guarded if it begins with a `WP.` command that a replica refuses. A write that reaches the node only after the refusal of the read ahead of it has left is not guarded either. Any of these clients may resend what a broken connection left unanswered, as with Redis.
+## The asyncio client
 
-**Tests.** `TestRedisPyPipelinesLeaveANodeAndCountOnce` on real processes, `TestACutOffNodeInvitesNoResendOfWhatHasRun` and `TestNoWriteOvertakesARefusedReadOfAnyLibrary`.
+A lone command that repeats a refused one may still be a pipeline's only command for that node, if many callers send it. After a hang-up on that, the asyncio client resends the pipeline's commands that had answered 0 or nil on other nodes, and closes its other connections under their writes. About 2 in 1,000 such pipelines counted twice at a drain.
+
+| option | what decided |
+| --- | --- |
+| Count more repeats, or only those of one connection | Any bytes that a repeat has, another caller's pipeline can have too. |
+| Hang up as a connection opens | The client opens it beside the writes to other nodes, and then resends as above. |
+| `TRYAGAIN` for good | The client never leaves, which is promised. |
+| **Answer the repeat with `ASK` to the node itself, and hang up on the `ASKING` that follows** | Chosen. A pipeline takes `ASK` as it does `TRYAGAIN`, and only the code for single commands sends `ASKING`. |
+
+**Cost.** In plain mode, redis-py reports a repeated command at a cut-off node as `AskError`, where it had `ConnectionError`. A client with `address_remap` cannot follow an `ASK`, so its calls to such a node fail until the node heals or stops.
+
+**Why redis-py cannot have `CLUSTERDOWN` or `TIMEOUT` again.** Its plain client sends the same bytes as its cluster client, and a node cannot know what other nodes made of a pipeline. So any `CLUSTERDOWN` may count something twice. After `TIMEOUT` the client neither resends nor moves. Its `TRYAGAIN` is given only if nothing was written, and is resent while the caller waits.
+
+## Three more
+
+| found by | how it showed | cause | fix |
+| --- | --- | --- | --- |
+| an independent model testing clients | go-redis counted twice in a pipeline that began with a `WP.` command. | That command's refusal came after the writes had been started. And a write with `ID *` was not guarded for a client with no name. | A write without an ID waits for the first reply to its input. That costs such a pipeline one more round between replicas. |
+| reading the code | `LOST` closed a connection with part of a pipeline unanswered, which go-redis answers by sending all of it again. A write that was held behind the lost read still ran. | The hang-up came at once. | The rest of the input gets `LOST`, and the hang-up follows. |
+| an independent model testing clients | go-redis's `Watch` returned nil for a transaction that never ran, 1 to 5 times in 5,000 at a cut. | After `READONLY` for the `WATCH` of its last attempt, it overwrites the error. | `WATCH` gets `CLUSTERDOWN`. A client that only watches now leaves the node at its next reload. |
+
+## What no node can mend
+
+- redis-py with no name, or older than 5.0, gets `CLUSTERDOWN` and `MASTERDOWN`, and then counts twice on other nodes, as it does with Redis. It sends what ioredis with no name does. That must not get `TRYAGAIN` or `ASK` for a write, since it [resends those after its caller has given up](errors-that-clients-resend.md). And `TIMEOUT` would leave both on the node. `TestPipelinesOfRedisPyWithNoNameCountOnce` is expected to fail.
+- A write that reaches the node only after the refusal of the read ahead of it has left looks just like the client's next call.
+- Any of these clients may resend what a broken connection left unanswered.
+- In cluster mode, ioredis and valkey-glide may read the slots between `WATCH` and `EXEC`, and send the transaction to another node. That node sees a transaction with no `WATCH`, so it commits over a rival's write. An independent model saw 7 such in 2,135 with cuts, and none in plain mode.
+
+**Tests.** `TestRedisPyPipelinesLeaveANodeAndCountOnce` on real processes, where the asyncio cases failed one run in four without the fix. `TestACutOffNodeInvitesNoResendOfWhatHasRun`, `TestNoWriteOvertakesARefusedReadOfAnyLibrary`, `TestNoWriteRunsBehindARefusedCallWithAToken` and `TestAPipelineIsAnsweredToItsEndBeforeLostClosesItsConnection`.

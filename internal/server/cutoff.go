@@ -58,7 +58,7 @@ func (c *plainSession) introduce(name string) {
 func (c *plainSession) plainFailure(err error) error {
 	if errors.Is(err, gateway.ErrLost) {
 		// The session is the connection's, and only a new connection has a new one.
-		c.ending = err
+		c.leaving = err
 	}
 	if !errors.Is(err, gateway.ErrTryAgain) || !c.host.CutOff() {
 		return err
@@ -77,10 +77,23 @@ func (c *plainSession) plainFailure(err error) error {
 	return errClusterDown
 }
 
-// leaveIfAnswered hangs up on a client that must move, once it has sent nothing more.
+// watchFailure keeps READONLY from a WATCH. If its last attempt gets that, go-redis's cluster client
+// reports success for a transaction that it never began.
+func (c *plainSession) watchFailure(err error) error {
+	switch {
+	case errors.Is(err, errResent):
+		c.leaving = errClusterDown
+		return errClusterDown
+	case errors.Is(err, errReadOnly):
+		return errClusterDown
+	}
+	return err
+}
+
+// leaveIfAnswered hangs up on a client that must move or start anew, once it has sent nothing more.
 // It would resend whatever was left without a reply.
 func (c *plainSession) leaveIfAnswered(unused int) {
-	if c.leaving && c.ending == nil && unused == 0 && c.sock.Exhausted() {
-		c.ending = errClusterDown
+	if c.leaving != nil && c.ending == nil && unused == 0 && c.sock.Exhausted() {
+		c.ending = c.leaving
 	}
 }

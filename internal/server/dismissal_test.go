@@ -60,11 +60,21 @@ func TestACutOffNodeInvitesNoResendOfWhatHasRun(t *testing.T) {
 		if expectPrefixes(t, c, "UNWATCH", "+OK"); i == 3 { // a pool may hand out its connections in turn
 			c = dial("redis-py")
 		}
+		if strings.HasPrefix(next, "INCR") { // it may be a pipeline, which a hang-up would have sent again
+			expectPrefixes(t, c, next, "-ASK ")
+			c, next = dial("redis-py"), "ASKING"
+		}
 		c.Send(next + "\r\n")
 		if rest, err := io.ReadAll(c); len(rest) > 0 || err != nil {
 			t.Errorf("%s gave %q and %v, not a hang-up", next, rest, err)
 		}
 	}
+
+	// go-redis can take READONLY for the success of a transaction.
+	expectPrefixes(t, dial("go-redis"), "WATCH seats", "-CLUSTERDOWN ")
+	resending := dial("go-redis")
+	expectPrefixes(t, resending, "GET a; GET b", "-READONLY ", "-READONLY ")
+	expectPrefixes(t, resending, "WATCH seats", "-CLUSTERDOWN ")
 
 	for library, replies := range map[string][]string{"redis-py": {again, again, again}, "ioredis": {"-MASTERDOWN", "-CLUSTERDOWN", "-MASTERDOWN"}} {
 		c := dial(library)

@@ -34,7 +34,7 @@ func (c *plainSession) plainWriteFailure(err error) error {
 	case errors.Is(err, errCutOff), errors.Is(err, errDrained):
 		return err
 	case errors.Is(err, errClusterDown) && c.library != heedsHangUp:
-		c.leaving = true
+		c.leaving = errClusterDown
 		return errMasterDown
 	}
 	return noResend(err)

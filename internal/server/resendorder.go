@@ -7,16 +7,16 @@ import "slices"
 
 // overtakesResend returns the refusal of a step that would.
 func (c *plainSession) overtakesResend(step []*request) error {
-	resent := c.resends() && slices.ContainsFunc(step, (*request).lacksID)
 	switch {
-	case resent && c.library == heedsReadOnly:
-		return errResent
-	case c.leaving:
-		return errClusterDown
-	case slices.ContainsFunc(step, c.refusedReads.precede):
-		return errBehindResentRead
-	case resent:
-		return errBehindFirstReply
+	case c.leaving != nil:
+		return c.leaving
+	case slices.ContainsFunc(step, (*request).lacksID):
+		if err := c.behindFirstReply(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(step, c.refusedReads.precede) {
+			return errBehindResentRead
+		}
 	}
 	return c.dismissal.warning
 }
@@ -25,8 +25,8 @@ func (c *plainSession) overtakesResend(step []*request) error {
 func (c *plainSession) endResends(data []byte, used int, commands uint64) {
 	left := len(data) - used
 	c.dismissal.input = nil
-	lone, reads := commands == 1 && c.first == unanswered, &c.refusedReads
-	if !c.resends() && reads.keys == (keyBits{}) && c.dismissal.warning == nil {
+	lone, reads := commands == 1 && c.leads, &c.refusedReads
+	if !c.resends() && c.first != underWay && reads.keys == (keyBits{}) && c.dismissal.warning == nil {
 		return
 	}
 	if reads.behind -= used; reads.fresh {
