@@ -14,6 +14,22 @@ At first one doubt kept the stamp for the whole task. An independent model showe
 
 **Cost.** Such a decision gets `BADID` if it is retried over 60 s after the first sending, as in a redelivery. A retry still makes anew a decision that was answered, or whose key the task went on to write.
 
+## A retry believed a decision that had been undone
+
+Another independent model found two ways past that rule. A `finally` clause released a hold after `retry` had sent the doubt on, so the retry and a rival both had it. And a retry emptied a hash anew, but only replayed the `HSET` that had filled it.
+
+| option | what decided |
+| --- | --- |
+| Replay all of that key's decisions | A retry would again get True for a hold whose release was in doubt. |
+| Hold the retry's message back until the task ends | A crash in between would lose the retry. |
+| **Refuse a write of a key whose doubt has left, and let the retry's own writes end a doubt** | Chosen. The refusal is also a `Retry`, so the task is neither failed nor sent twice. |
+
+In the retry, a `SET NX` that stored nothing ends no doubt. Nor does a decision without the message's ID, which may be a read.
+
+**Cost.** An increment in doubt is made again if its retry first makes another decision on that key, as an answered one always is.
+
+**Tests.** `test_task_cannot_release_a_hold_that_its_retry_will_be_told_of` and `test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it`.
+
 ## A chord's callback took its parent's stamp
 
 The parent's headers were put on the callback, and a branch sent that. Only the running task's own stamp was renewed, so five increments counted as one. Each task's message now names the task that its stamp was for, and a stamp that was another task's is renewed.

@@ -1,5 +1,5 @@
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from queue import Queue
 from typing import Any
 
@@ -82,6 +82,43 @@ def hold_and_retry(task: Any, key: str, lost: str) -> bool:
     cache.compare_and_delete(f"hold {key}", "ada")
     cache.using(Session()).set_if_absent(f"hold {key}", "a rival")
     raise task.retry(countdown=0)
+
+
+@contextmanager
+def first_reply_is_lost(task: Any) -> Iterator[None]:
+    async def lose(*call: Any) -> Any:
+        await run(*call)
+        raise WaypointError("TRYAGAIN", "the reply was lost")
+
+    run = cache._commands.run
+    with pytest.MonkeyPatch.context() as patch:
+        if not task.request.retries:
+            patch.setattr(cache._commands, "run", lose)
+        yield
+
+
+@app.task(bind=True)
+def release_after_retry(task: Any, key: str) -> tuple[bool, bool]:
+    try:
+        with first_reply_is_lost(task):
+            held = cache.set_if_absent(key, "ada", write_id=MessageId(task.request.headers, step=0))
+        return held, cache.do(key, "GET") == b"ada"
+    except WaypointError as error:
+        raise task.retry(countdown=0) from error
+    finally:
+        cache.compare_and_delete(key, "ada", write_id=MessageId(task.request.headers, step=1))
+
+
+@app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
+def prepare_and_count(task: Any, key: str, first: str) -> int:
+    step = MessageId(task.request.headers, step=0)
+    if first == "delete":
+        cache.delete(key, write_id=step)
+    else:
+        cache.do(key, *first.split(), write_id=None if first == "GET" else step)
+    with first_reply_is_lost(task):
+        cache.incr(key, write_id=MessageId(task.request.headers, step=1))
+    return int(cache.do(key, "GET") or 0)
 
 
 @app.task(bind=True)
@@ -262,3 +299,16 @@ def test_retry_believes_no_hold_that_its_task_has_released(lost: str) -> None:
     with Session():
         assert outcome(hold_and_retry.delay(lost, lost)) is False
         assert cache.do(f"count {lost}", "GET") == b"1"
+
+
+@pytest.mark.usefixtures("fake")
+def test_task_cannot_release_a_hold_that_its_retry_will_be_told_of() -> None:
+    with Session():
+        assert outcome(release_after_retry.delay("released late")) == [True, True]
+
+
+@pytest.mark.usefixtures("fake")
+@pytest.mark.parametrize("first", ["DEL", "SET 0", "delete", "SET 0 NX", "GET"])
+def test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it(first: str) -> None:
+    with Session():
+        assert outcome(prepare_and_count.delay(f"prepared {first}", first)) == 1

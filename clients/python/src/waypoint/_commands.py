@@ -262,10 +262,9 @@ class Commands:
         session._last_client = self
         try:
             if words[0] == "WP.DO" and not write:  # it has a message's ID
-                with _undecided.noted(session, words) as identified:
-                    reply = await self.run(identified, write, patience)
+                reply = await _undecided.decide(session, words, lambda words: self.run(words, None, patience))
             else:
-                if session._doubted and words[0] in WRITES:
+                if session._doubts and words[0] in WRITES:
                     _undecided.supersede(session, words)
                 reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]

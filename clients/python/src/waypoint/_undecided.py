@@ -1,8 +1,8 @@
 """The decisions with a message's ID that got no answer. Only that ID can tell whether they were made."""
 
 import hashlib
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 from weakref import WeakValueDictionary
 
 from ._doubt import did_nothing
@@ -12,7 +12,18 @@ from .session import Session
 
 
 class Doubts(dict[str, str]):
-    """The stamp that each was sent with, by a name for its key and step."""
+    """The ID of each, by a name for its key. A later write of that key ends the doubt, since it may undo the decision,
+    whose first reply would then mislead."""
+
+    def __init__(self) -> None:
+        self.own: set[str] = set()
+        """Those that arose in this run of a task, and not in an earlier one."""
+        self.handed_over: dict[str, WaypointError] = {}
+        """Those that have left with a retry, which cannot learn of a later write. That gets the error instead."""
+
+    def check(self, name: str) -> None:
+        if name in self.handed_over:
+            raise self.handed_over[name]
 
 
 _by_stamp: WeakValueDictionary[str, Doubts] = WeakValueDictionary()
@@ -23,28 +34,49 @@ def follow(stamp: str) -> Doubts:
     return _by_stamp.setdefault(stamp, Doubts())
 
 
+def _name_of(key: Word) -> str:
+    return hashlib.sha256(repr(key).encode()).hexdigest()[:16]  # it travels in a header
+
+
 def supersede(session: Session, words: Sequence[Word]) -> None:
-    """Comes before a write. It may undo an earlier decision of its key, whose first reply would then mislead."""
-    for word in words[1:] if words[0] == "WP.ATOMIC" else words[1:2]:
-        if doubted := session._doubted.pop(word, None):
-            doubts, name = doubted
+    """Comes before a write, other than a decision with a message's ID."""
+    for doubts in [doubts for doubts in session._doubts.values() if doubts]:
+        for name in map(_name_of, words[1:] if words[0] == "WP.ATOMIC" else words[1:2]):
+            doubts.check(name)
+            # As in a redelivery, a decision on the way to the one in doubt may be a mere read.
+            if words[0] != "WP.DO" or name in doubts.own:
+                doubts.pop(name, None)
+
+
+async def decide(session: Session, words: Sequence[Word], run: Callable[[Sequence[Word]], Awaitable[Any]]) -> Any:
+    """Runs `WP.DO key token ID stamp+step ...`, with the ID of any earlier call of that step that is in doubt."""
+    stamp, _, step = str(words[4]).partition("+")
+    doubts, name = _by_stamp.get(stamp), _name_of(words[1])
+    if doubts is None:
+        supersede(session, words)
+        return await run(words)
+    session._doubts = {other: kept for other, kept in session._doubts.items() if kept} | {stamp: doubts}
+    doubts.check(name)
+    earlier = doubts.get(name, "")
+    again = earlier.partition("+")[2] == step
+    doubts[name] = write_id = earlier if again else str(words[4])
+    doubts.own.add(name)
+
+    def settle(changed: bool) -> None:
+        if earlier and not again and not changed:
+            doubts[name] = earlier
+        else:
             doubts.pop(name, None)
 
-
-@contextmanager
-def noted(session: Session, words: Sequence[Word]) -> Iterator[Sequence[Word]]:
-    """Gives `WP.DO key token ID stamp+step` the stamp of any earlier call that is in doubt."""
-    stamp, _, step = str(words[4]).partition("+")
-    doubts = _by_stamp.get(stamp, Doubts())
-    name = hashlib.sha256(f"{step} {words[1]!r}".encode()).hexdigest()[:16]  # it travels in a header
-    earlier = doubts.get(name)
-    supersede(session, words)
-    doubts[name], session._doubted[words[1]] = earlier or stamp, (doubts, name)
     try:
-        yield [*words[:4], f"{earlier or stamp}+{step}", *words[5:]]
+        reply = await run([*words[:4], write_id, *words[5:]])
     except WaypointError as error:
-        if not earlier and (error._unsent or did_nothing(error)):  # a refusal says nothing of an earlier call
-            supersede(session, words)
+        if not again and (error._unsent or did_nothing(error)):  # a refusal says nothing of an earlier call
+            settle(changed=False)
         raise
-    doubts.pop(name, None)
-    session._doubted.pop(words[1], None)
+    settle(changed=not (_sets_if_absent(words[5:]) and reply[1:] == [None]))
+    return reply
+
+
+def _sets_if_absent(command: Sequence[Word]) -> bool:
+    return command[0] == b"SET" and b"NX" in command[2:] and b"GET" not in command[2:]

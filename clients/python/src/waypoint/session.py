@@ -13,6 +13,7 @@ from .errors import WaypointError
 
 if TYPE_CHECKING:
     from ._commands import Commands
+    from ._undecided import Doubts
 
 HEADER = "waypoint-token"
 """The name of the token in HTTP headers and messages."""
@@ -49,7 +50,7 @@ class Session:
         self._marks_for_all = 0  # how many have brought one for every cluster
         self._bypasses = 0  # its fallbacks to the database; its token shows only the first for each key
         self._passed: dict[bytes, int] = {}  # the time of the last token that `pass_write` made, by cluster and era
-        self._doubted: dict[object, tuple[dict[str, str], str]] = {}  # by key; see _undecided.py
+        self._doubts: dict[str, Doubts] = {}  # by the stamps of the messages that it has worked on
         self._last_client: Commands | None = None
         self._scopes: set[_scope.Scope] = set()  # its open `with` statements
         self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
