@@ -31,8 +31,20 @@ func printWarning(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning)
 type exportCmd struct {
 	File string `arg:"" optional:"" help:"The file to write, which is replaced only by a whole export (default: the standard output)."`
 	clusterFlags
-	Region string `help:"The region to read (default: that of --addr, or else the first)."`
+	Region  string `help:"The region to read (default: that of --addr, or else the first)."`
+	Partial bool   `help:"Save what can be had, though a region or a node does not answer. The file is then not one snapshot either."`
 	sourceFlags
+}
+
+func (*exportCmd) Help() string {
+	return `The export is one snapshot of the region, with every write that any region had acknowledged before it began, or it fails.`
+}
+
+func (c *exportCmd) Validate() error {
+	if c.Partial && c.From != "" {
+		return errors.New("--partial is for an export of Waypoint, not of --from")
+	}
+	return nil
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
@@ -72,7 +84,9 @@ func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 		progress.show(exported(rows))
 		return nil
 	})
-	if !whole(readErr) {
+	if errors.Is(readErr, transfer.ErrRegionNeeded) || errors.Is(readErr, transfer.ErrNodeNeeded) || errors.Is(readErr, transfer.ErrNoSnapshot) {
+		return fmt.Errorf("%w; run it again, or save what can be had with --partial", readErr)
+	} else if !whole(readErr) {
 		return readErr
 	}
 	if err := writer.Finish(); err != nil {
@@ -114,10 +128,16 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 		return err
 	}
 	began, reports := now(), asker.ReportsIn(ctx, m, r)
-	opts.Start, err = transfer.ExportStart(ctx, opts, shownIn(m, r, reports), func(why error) {
-		printWarning(fmt.Sprintf("not every region answers, so the export has only the writes that %s shows: %v", m.Regions[r].Name, why))
-	})
-	if err != nil {
+	var unheard func(error)
+	if c.Partial {
+		unheard = func(why error) {
+			printWarning(fmt.Sprintf("not every region answers, so the export has only the writes that %s shows: %v", m.Regions[r].Name, why))
+		}
+		opts.PassOver = func(why error) {
+			printWarning(fmt.Sprint("the export lacks any keys that only one node has kept: ", why))
+		}
+	}
+	if opts.Start, err = transfer.ExportStart(ctx, opts, shownIn(m, r, reports), unheard); err != nil {
 		return err
 	}
 	if err := begin(exportDate(m, r, opts.Start.Past(), began)); err != nil {
@@ -125,6 +145,13 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	}
 	if mayHaveHoles(m, r, reports) {
 		opts.Uneven = m.Regions[r].Nodes
+	}
+	if !c.Partial {
+		var thaw func()
+		if opts, thaw, err = transfer.Freeze(ctx, opts); err != nil {
+			return err
+		}
+		defer thaw()
 	}
 	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
 }

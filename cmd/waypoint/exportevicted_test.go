@@ -61,4 +61,5 @@ func TestAnExportHasTheValuesThatOnlyOneReplicaHasKept(t *testing.T) {
 	}
 	cluster.Fault("kill " + nodes[2].Name)
 	wantFailure(t, "SCAN at "+nodes[2].Addr, "export", "--dir", cluster.Dir(), "--match", "fare:*")
+	wantOutput(t, "only one node has kept", "export", "--partial", "--dir", cluster.Dir(), "--match", "fare:*")
 }

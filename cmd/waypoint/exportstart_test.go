@@ -101,7 +101,8 @@ func TestAnExportFromBehindACutHasWhatItsRegionShows(t *testing.T) {
 	testutil.Eventually(t, "us-east shows it", func() bool { return resptest.Text(east.Do("GET", "fare:west")) == "$480" })
 	cluster.Fault("cut us-east")
 	testutil.Eventually(t, "us-east takes a write", func() bool { return east.Do("SET", "fare:east", "455").Err() == nil })
-	if out, err := waypoint(t, "export", "--dir", cluster.Dir(), "--region", "us-east"); err != nil || !strings.Contains(out, `{"exported":2}`) {
+	wantFailure(t, "not every region answers", "export", "--dir", cluster.Dir(), "--region", "us-east")
+	if out, err := waypoint(t, "export", "--partial", "--dir", cluster.Dir(), "--region", "us-east"); err != nil || !strings.Contains(out, `{"exported":2}`) {
 		t.Errorf("the export ended with %v, and has\n%s", err, out)
 	}
 }

@@ -26,7 +26,7 @@ func TestAnExportReadsTheRegionOfItsNode(t *testing.T) {
 	s.cluster.Fault("cut us-east us-west")
 	for _, region := range []string{"us-east", "us-west"} {
 		s.dial(region+"-1").Expect("SET in-"+region+" v", "+OK")
-		out, err := waypoint(t, "export", "--addr", s.cluster.Node(region+"-2").HTTP)
+		out, err := waypoint(t, "export", "--partial", "--addr", s.cluster.Node(region+"-2").HTTP)
 		if err != nil || !strings.Contains(out, `"in-`+region+`"`) {
 			t.Errorf("the export of %s: %v\n%s", region, err, out)
 		}

@@ -13,12 +13,19 @@ import (
 
 var errJoinedSession = errors.New("WP.SESSION takes one token; make that with WP.SYNC")
 
-// wpSession is WP.SESSION token [OWN]. It replaces the session of the connection's plain commands.
-// With OWN, listings and dumps are of this node's replicas.
+// wpSession is WP.SESSION token [OWN] [EXACT]. It replaces the session of the connection's plain commands.
+// With OWN, listings and dumps are of this node's replicas. With EXACT, they are of the token's view and no later.
 func (c *plainSession) wpSession(args [][]byte) error {
-	own := len(args) == 3 && is(args[2], "OWN")
-	if len(args) > 2 && !own {
-		return badOption(args[len(args)-1])
+	var own, exact bool
+	for _, option := range args[2:] {
+		switch {
+		case is(option, "OWN") && !own:
+			own = true
+		case is(option, "EXACT") && !exact:
+			exact = true
+		default:
+			return badOption(option)
+		}
 	}
 	if bytes.ContainsRune(args[1], '.') {
 		return badToken(errJoinedSession)
@@ -30,9 +37,18 @@ func (c *plainSession) wpSession(args [][]byte) error {
 	if err != nil {
 		return badToken(err)
 	}
-	c.session, c.ownReplicas = session, own
+	if c.session, c.ownReplicas, c.exact = session, own, nil; exact {
+		c.exact = &session
+	}
 	c.out = resp.AppendSimple(c.out, "OK")
 	return nil
+}
+
+// placeListing gives a request the options of WP.SESSION.
+func (c *plainSession) placeListing(r *request) {
+	if r.OwnReplica = c.ownReplicas; c.exact != nil {
+		r.Exact = &c.exact.Cut
+	}
 }
 
 // wpDump is MGET with each value's deadline, from the same read. The reply has all
@@ -40,11 +56,13 @@ func (c *plainSession) wpSession(args [][]byte) error {
 func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], false) }
 
 // wpExport is wpDump with a third list between those two, which has each key's kind. A decided value is in its stored form.
+// In an EXACT session, the read's verdicts on atomic writes come first.
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
 
 func (c *plainSession) dump(keys [][]byte, withKinds bool) error {
 	r := plain(gateway.Get, keys...)
-	r.ReadsThrough, r.OwnReplica = withKinds, c.ownReplicas
+	r.ReadsThrough = withKinds
+	c.placeListing(r)
 	if r.form.style = asGet; withKinds {
 		r.form.style = asStored
 	}
@@ -60,7 +78,11 @@ func (c *plainSession) dump(keys [][]byte, withKinds bool) error {
 		if withKinds {
 			lists++
 		}
-		dst = resp.AppendArray(dst, lists*len(results))
+		if withKinds && r.Exact != nil {
+			dst = resp.AppendBulk(resp.AppendArray(dst, 1+lists*len(results)), r.Verdicts)
+		} else {
+			dst = resp.AppendArray(dst, lists*len(results))
+		}
 		for i := range results {
 			dst = resp.AppendInt(dst, c.lapse(&results[i], stamp.Millisecond, false))
 		}

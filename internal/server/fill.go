@@ -22,7 +22,7 @@ var (
 	errRevision     = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
 	errAbsent       = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no option but PX, with which the value may be a group's prefix")
 	errWritten      = errors.New("ERR WRITTEN takes the token new, and the ticket of a key that has never been written; see WP.LOAD's UNUSED")
-	errRetainOption = errors.New("ERR WP.RETAIN takes no option; in place of STANDBY, send WP.LOAD before you read each row")
+	errRetainOption = errors.New("ERR WP.RETAIN takes no option but VERSIONS token; in place of STANDBY, send WP.LOAD before you read each row")
 	errPrefix       = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
 )
 
@@ -117,7 +117,11 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	return c.start(r, gateway.Fill, args[1:2], args[3])
 }
 
+// wpRetain is WP.RETAIN [VERSIONS token].
 func (c *conn) wpRetain(args [][]byte) error {
+	if len(args) == 3 && is(args[1], "VERSIONS") {
+		return c.start(newRequest(tokenOnly), gateway.Freeze, nil, args[2])
+	}
 	if len(args) > 1 {
 		return errRetainOption
 	}

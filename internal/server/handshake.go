@@ -60,7 +60,7 @@ func (c *conn) quit([][]byte) error {
 
 func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
-	c.multi, c.watched, c.order.wroteUpTo, c.ownReplicas = nil, nil, 0, false
+	c.multi, c.watched, c.order.wroteUpTo, c.ownReplicas, c.exact = nil, nil, 0, false, nil
 	c.logOut()
 	c.relist()
 	c.out = resp.AppendSimple(c.out, "RESET")

@@ -148,7 +148,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 // readAgain replaces r's outcome by that of a new read.
 func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 	again := &host.Call{Op: gateway.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
-	again.OwnReplica = r.OwnReplica
+	again.OwnReplica, again.Exact = r.OwnReplica, r.Exact
 	call := c.call
 	if transfer > 0 {
 		call = c.fetch // in turn, or a node would copy every reader's values in one batch
@@ -156,7 +156,7 @@ func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 	if err := call(again); err != nil {
 		return err
 	}
-	r.Results, r.Token, r.reread = again.Results, again.Token, &again.Op
+	r.Results, r.Verdicts, r.Token, r.reread = again.Results, again.Verdicts, again.Token, &again.Op
 	return nil
 }
 

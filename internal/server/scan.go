@@ -41,7 +41,8 @@ func (c *plainSession) list(l *listing) error {
 		l.reserved += more
 	}
 	r := plain(gateway.Scan)
-	r.Cursor, r.OwnReplica = l.cursor, c.ownReplicas
+	r.Cursor = l.cursor
+	c.placeListing(r)
 	readable := c.user.Load().Read
 	var marked [][]byte
 	err := c.run(func(r *request) {
@@ -50,7 +51,7 @@ func (c *plainSession) list(l *listing) error {
 		for i := range r.Results {
 			switch key := r.Results[i].Value; {
 			case !readable.Cover(key) || l.matches != nil && !l.matches(key):
-			case r.Results[i].Found && l.only == nil:
+			case (r.Results[i].Found || c.exact != nil) && l.only == nil: // only WP.EXPORT tells its verdicts
 				l.add(key)
 			default:
 				marked = append(marked, bytes.Clone(key))
@@ -67,7 +68,8 @@ func (c *plainSession) list(l *listing) error {
 func (c *plainSession) listIfFound(l *listing, marked [][]byte) error {
 	for keys := range slices.Chunk(marked, maxHeldKeys) {
 		r := plain(gateway.Get, keys...)
-		r.MaxValue, r.OwnReplica = 1, c.ownReplicas
+		r.MaxValue = 1
+		c.placeListing(r)
 		if err := c.step(r); err != nil {
 			return err
 		}

@@ -33,6 +33,13 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 		return err
 	}
 	fields, err := reply.ToArray()
+	if r.opts.snapshot != nil && len(fields) > 0 {
+		verdicts, _ := fields[0].AsBytes()
+		if err := r.opts.snapshot.check(verdicts); err != nil {
+			return err
+		}
+		fields = fields[1:]
+	}
 	if err != nil || len(fields) != 3*len(keys) {
 		return errors.Join(errors.New("the reply to WP.EXPORT is malformed"), err)
 	}

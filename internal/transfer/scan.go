@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,9 @@ import (
 // A scanner lists a range of shards through any node of the region. Each replica evicts by itself,
 // so it may list them at each of their holders too. All listings are in one order, and the
 // hindmost moves next. So a key need be remembered only until all have passed it.
+
+// ErrNodeNeeded ends an export that cannot read one of the Uneven nodes.
+var ErrNodeNeeded = errors.New("with evict, or after an upgrade from 6069996 or earlier, an export needs every node, since each keeps different keys")
 
 // shardRange is the shards from first to last.
 type shardRange struct {
@@ -126,11 +130,21 @@ func (s *scanner) scan(ctx context.Context, shards shardRange, match string, sin
 			return nil
 		}
 		maps.DeleteFunc(given, func(_ string, end position) bool { return end.compare(l.at) <= 0 })
-		err := l.step(ctx, shards, match, given, sink)
-		if err != nil && l.alone {
-			return fmt.Errorf("%w; with evict, or after an upgrade from 6069996 or earlier, an export needs every node, since each keeps different keys", err)
-		} else if err != nil {
+		var sinkErr error
+		err := l.step(ctx, shards, match, given, func(page []Row) error {
+			sinkErr = sink(page)
+			return sinkErr
+		})
+		switch {
+		case err == nil:
+		case !l.alone || sinkErr != nil || ctx.Err() != nil || errors.Is(err, ErrNoSnapshot):
 			return err
+		case l.opts.PassOver == nil:
+			return fmt.Errorf("%w; %w", err, ErrNodeNeeded)
+		default:
+			l.opts.PassOver(err)
+			l.hangUp()
+			s.listings = slices.DeleteFunc(s.listings, func(other *listing) bool { return other == l })
 		}
 	}
 }

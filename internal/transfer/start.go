@@ -2,6 +2,8 @@ package transfer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/valkey-io/valkey-go"
 
@@ -12,17 +14,23 @@ import (
 // syncPatience outlasts one silent node.
 const syncPatience = nodeTimeout + nodeTimeout/2
 
+// ErrRegionNeeded refuses an export that may lack some acknowledged writes.
+var ErrRegionNeeded = errors.New("not every region answers, so the export could lack its latest writes")
+
 // ExportStart returns a token that covers every write that any region has acknowledged.
 //
 // A region must be able to save its data while another is cut off or down. ExportStart then calls
 // unheard with the reason. Its token covers what this region has acknowledged, and the other regions'
-// writes as far as shown.
+// writes as far as shown. If unheard is nil, it fails with ErrRegionNeeded instead.
 func ExportStart(ctx context.Context, opts Region, shown stamp.Vector, unheard func(error)) (token.Token, error) {
 	r := &region{opts: opts}
 	defer r.hangUp()
 	start, failure := tokenIn(r.doWithin(ctx, syncPatience, "WP.SYNC", token.New, "ALL"))
 	if failure == nil || final(failure) {
 		return start, failure
+	}
+	if unheard == nil {
+		return start, fmt.Errorf("%w: %w", ErrRegionNeeded, failure)
 	}
 	mark, err := textIn(r.do(ctx, "WP.PIN", token.New))
 	if err != nil {

@@ -76,6 +76,10 @@ type Region struct {
 	// Uneven are the nodes that may have values which their peers lack. An export reads each
 	// of them, and fails if one does.
 	Uneven []topology.Node
+	// PassOver, unless nil, is told of such a node's failure instead, and the export goes on without it.
+	PassOver func(error)
+	// snapshot, which Freeze sets, has the reads show Start and nothing later.
+	snapshot *snapshot
 }
 
 var (
@@ -122,10 +126,16 @@ func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage,
 }
 
 func (r *region) doWithin(ctx context.Context, wait time.Duration, words ...string) (valkey.ValkeyMessage, error) {
-	for giveUp := time.Now().Add(wait); ; r.moveOn() {
+	for giveUp, thaws := time.Now().Add(wait), 0; ; r.moveOn() {
 		reply, err := r.ask(ctx, words)
 		if err == nil {
 			return reply, nil
+		}
+		if thawed(err) {
+			// Each node prefers one replica, so a turn of them all has asked every replica.
+			if thaws++; thaws > len(r.opts.Addrs) {
+				return reply, fmt.Errorf("%w: more was written meanwhile than replicas have room to keep apart, or they restarted", ErrNoSnapshot)
+			}
 		}
 		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
 			return reply, fmt.Errorf("%s at %s: %w", words[0], r.addr(), err)
@@ -146,6 +156,9 @@ func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage,
 	session := []string{"WP.SESSION", r.opts.Start.String()}
 	if r.alone {
 		session = append(session, "OWN")
+	}
+	if r.opts.snapshot != nil {
+		session = append(session, "EXACT")
 	}
 	replies := r.conn.DoMulti(ctx, r.build(session), r.build(words))
 	if err := replies[0].Error(); err != nil {
