@@ -24,6 +24,8 @@ func TestANodeWhoseDiskBlocksStillAnswersReads(t *testing.T) {
 		time.Sleep(time.Second)
 		if _, err := c.Do(time.Second, "GET", "key"); err != nil {
 			t.Logf("expected to fail, for a known issue: %v", err)
+		} else {
+			t.Error("this passes now, so make it an ordinary test")
 		}
 	})
 }

@@ -15,7 +15,7 @@ import (
 func expectToPassBound(t *testing.T, known string, nodes []int, adjust func(*plan), script func(*world)) {
 	t.Parallel()
 	if err := playStory(0, Chaos, nodes, adjust, script); err == nil {
-		t.Log("the bug did not show")
+		t.Error("this passes now, so make it an ordinary test")
 	} else if strings.Contains(err.Error(), known) {
 		t.Logf("expected to fail, for a known issue: %v", err)
 	} else {
