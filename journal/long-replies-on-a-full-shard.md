@@ -24,6 +24,8 @@
 
 **Tests.** `TestAFullShardRenewsAndDeletesValuesWithLongReplies` and `TestAReplyThatWasCompressedOrLeftOutIsNeverMistaken`.
 
+**Tried since.** The receipt of a call that leaves its value alone kept only a digest, and a resend ran the command on the key's value and checked the reply against that. A full shard then renewed all its 203 pages, and answered each resend through another node. But once a `DEL` had come between, the resend got `TRYAGAIN` each time, where its first reply is promised for a minute. So it was not kept: `BUSY` at least says that nothing was done.
+
 ## Plain pops that crowded a node
 
-An independent model then showed that plain `GETDEL`s kept their replies until those crowded the node, which is just where other keys' decisions get `BUSY`. A call with no ID now keeps only a digest whenever room is short. So it gets `TIMEOUT` a little sooner if its replica fails just then. The finder's script passes, and no test in the project shows this case.
+An independent model then showed that plain `GETDEL`s kept their replies until those crowded the node, which is just where other keys' decisions get `BUSY`. A call with no ID now keeps only a digest whenever room is short. So it gets `TIMEOUT` a little sooner if its replica fails just then. The finder's script passes, and `TestOnlyTheCopyOfACallThatRanItIsGivenAReplyThatWasLeftOut` shows the rule.
