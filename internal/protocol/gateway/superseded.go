@@ -99,9 +99,9 @@ func (g *Gateway) outdated(op *Op, p *part) error {
 }
 
 // outlasts reports whether a read has found a result that overrules a message's write, which is only in a commit record.
-// A write must instead have that applied, so that the key's home can judge it.
+// A decision must instead have that applied, so that the key's home can judge it.
 func (l *look) outlasts(found *Result, record *mvcc.Record) bool {
-	return !l.is(writes) && found.outline != nil && mvcc.Overrules(found.outline, record)
+	return l.Kind != Decide && found.outline != nil && mvcc.Overrules(found.outline, record)
 }
 
 // committedTooLate reports whether a write or its marks were confirmed only after its ID had lapsed.
