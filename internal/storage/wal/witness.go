@@ -26,8 +26,8 @@ import (
 // that it shares with the unsynced batches has lasted: in the same boot, on the same
 // mount of the file system, and as the same file, not a copy.
 //
-// Open and Close each make a new file. So a copy from before either shows even if it was written over
-// the original. One from a run that was killed shows by the manifest's change time, which no copy can set.
+// Open and Close each make a new file, and so does a running journal; see renew.go. So a copy from before that shows even
+// if it was written over the original. One from just before a kill shows by the manifest's change time, which no copy can set.
 // A chown moves that too, so it costs the journal only its proof of being Current.
 //
 // The file is these 8-byte words.
@@ -45,6 +45,7 @@ const (
 	wordBytes    = 8
 	witnessBytes = witnessWords * wordBytes
 	witnessName  = "journal.witness"
+	draftName    = witnessName + ".new"
 )
 
 // Chains with a meaning of their own.
@@ -59,12 +60,14 @@ type machine struct {
 	bootedAt time.Time
 	// releaseDir is where the first release kept files in shared memory.
 	releaseDir string
+	// renewEvery, unless zero, is how often a running journal makes a new witness.
+	renewEvery time.Duration
 }
 
 func thisMachine() (machine, error) {
 	id, idErr := boot.ID()
 	up, err := boot.Clock()
-	return machine{boot: id, bootedAt: time.Now().Add(-up), releaseDir: releaseDir()}, errors.Join(idErr, err)
+	return machine{boot: id, bootedAt: time.Now().Add(-up), releaseDir: releaseDir(), renewEvery: renewEvery}, errors.Join(idErr, err)
 }
 
 // testimony is what a witness says. One that cannot be believed says noChain.
@@ -162,9 +165,24 @@ func manifestChanged(dir string) uint64 {
 type witness []byte
 
 // mapWitness replaces the witness in dir with one that says t, and maps it.
-func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
-	path := filepath.Join(dir, witnessName)
-	f, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE, fileMode)
+func (m machine) mapWitness(dir string, t testimony) (witness, error) {
+	w, err := m.draftWitness(dir, t)
+	if err != nil {
+		return nil, err
+	}
+	if err := adoptDraft(dir); err != nil {
+		return nil, errors.Join(err, w.close())
+	}
+	return w, nil
+}
+
+func adoptDraft(dir string) error {
+	return os.Rename(filepath.Join(dir, draftName), filepath.Join(dir, witnessName))
+}
+
+// draftWitness maps a new file that says t.
+func (m machine) draftWitness(dir string, t testimony) (w witness, err error) {
+	f, err := os.OpenFile(filepath.Join(dir, draftName), os.O_RDWR|os.O_CREATE, fileMode)
 	if err != nil {
 		return nil, err
 	}
@@ -181,9 +199,6 @@ func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
 		words[cacheWord] = here.cacheWord(here.names[n-1])
 	}
 	if err := binary.Write(f, binary.NativeEndian, words); err != nil {
-		return nil, err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
 		return nil, err
 	}
 	return unix.Mmap(int(f.Fd()), 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
