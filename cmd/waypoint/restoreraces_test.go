@@ -16,7 +16,7 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
 	c, client := resptest.Dial(t, cluster.Node("us-east-1").Addr), caller{t: t, token: "new"}
-	for _, command := range []string{"INCR sold", "INCR seen", "SET seat bob NX", "SADD tags x", "SREM tags x", "SET same ada NX", "SET fare 455", "DEL code"} {
+	for _, command := range []string{"INCR sold", "INCR seen", "SET seat bob NX", "SADD tags x", "SREM tags x", "SET same ada NX", "SET lock 1 NX EX 600", "SET fare 455", "DEL code"} {
 		client.do(c, command)
 	}
 	client.call(c, "WP.FILL", "tax", "30", "TOKEN", string(client.call(c, "WP.LOAD", "tax", "TOKEN")[1].Text))
@@ -25,9 +25,10 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 		`{"key":"sold","type":"string","value":"1000"}`, `{"key":"seen","kind":"written","value":"7"}`, `{"key":"seat","type":"string","value":"ada"}`,
 		`{"key":"tags","value":"y"}`, `{"key":"same","type":"string","value":"ada"}`, `{"key":"fare","kind":"written","value":"399"}`,
 		`{"key":"code","kind":"written","value":"4711"}`, `{"key":"tax","kind":"written","value":"35"}`, `{"key":"tax","value":"25"}`,
-		`{"key":"joined","kind":"loaded","value":"newer"}`, `{"key":"joined","kind":"written","value":"older"}`, `{"exported":11}`))
+		`{"key":"joined","kind":"loaded","value":"newer"}`, `{"key":"joined","kind":"written","value":"older"}`,
+		`{"key":"lock","type":"string","value":"1","expires_unix_ms":4102444800000}`, `{"exported":12}`))
 	for key, lost := range map[string]bool{
-		"tax": true, "joined": false, "sold": true, "seen": true, "seat": true, "tags": true, "same": false, "fare": false, "code": false,
+		"tax": true, "joined": false, "sold": true, "seen": true, "seat": true, "tags": true, "same": false, "lock": true, "fare": false, "code": false,
 	} {
 		if err == nil || strings.Contains(out, `differs: "`+key) != lost {
 			t.Errorf("%s is lost: %v; the import gave %v:\n%s", key, lost, err, out)

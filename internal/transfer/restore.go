@@ -58,7 +58,7 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row, unu
 				if same || c.expired(row) {
 					c.filled = append(c.filled, keyspace.Hash([]byte(row.Key)))
 				}
-			case same || c.expired(row):
+			case same && (ours.Kind != Decided || ours.Expires.Equal(row.Expires)) || c.expired(row):
 			case byLoad:
 				c.loaded = append(c.loaded, row.Key)
 			case ours.Kind.ofDecision():

@@ -97,6 +97,9 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 		d.refuse(c, wire.Raise)
 		return true
 	}
+	if rule.Halt.Import && (!c.writes || keycmd.OnlyPuts(c.command())) {
+		rule.Halt = topology.Halt{} // the import itself goes on
+	}
 	title := d.titleTo(&rule, b)
 	switch {
 	case title.halted:
@@ -172,7 +175,9 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		b.addResult(cell)
 	}
 	if changed {
-		d.redate(cell, &next, c, b)
+		if !keycmd.IsCopy(c.command()) { // that was made long ago, and must lose to every write that it crosses
+			d.redate(cell, &next, c, b)
+		}
 		b.bytes += len(next.Value) - len(cell.state.Value)
 		cell.become(next)
 	}
