@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -42,11 +43,12 @@ func TestRedisPyOutlivesEveryNodeThatItKnew(t *testing.T) {
 }
 
 func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
-	for _, fault := range []string{"cut", "drain"} {
-		t.Run(fault, func(t *testing.T) {
+	for _, name := range []string{"pipelines cut", "pipelines drain", "tasks cut", "tasks drain"} {
+		t.Run(name, func(t *testing.T) {
+			program, fault, _ := strings.Cut(name, " ")
 			python, r := devtest.InstallPython(t), start(t, 3)
 			victim := r.Node("us-east-1")
-			cmd := python.Command("testdata/cluster_pipelines.py", victim.Addr)
+			cmd := python.Command("testdata/cluster_"+program+".py", victim.Addr)
 			cmd.Stderr = t.Output()
 			in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
 			r.must(cmd.Start())
@@ -70,4 +72,29 @@ func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
 			worksUntil("leaves the node", false)
 		})
 	}
+}
+
+func TestPipelinesOfRedisPyWithNoNameCountOnce(t *testing.T) {
+	python, r := devtest.InstallPython(t), start(t, 3)
+	victim := r.Node("us-east-1")
+	cmd := python.Command("testdata/cluster_pipelines.py", victim.Addr, "unnamed")
+	cmd.Stderr = t.Output()
+	in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
+	r.must(cmd.Start())
+	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	counts := func(outcome string) bool {
+		if _, err := fmt.Fprintln(in); err != nil || !lines.Scan() {
+			t.Fatal("redis-py gave up")
+		}
+		return strings.HasPrefix(lines.Text(), outcome)
+	}
+	testutil.Eventually(t, "redis-py works", func() bool { return counts("ok") })
+	r.Fault("cut " + victim.Name)
+	node := resptest.Dial(t, victim.Addr)
+	testutil.Eventually(t, "the node knows of the cut", func() bool {
+		return strings.Contains(string(node.Do("CLUSTER", "INFO").Text), "cluster_state:fail")
+	})
+	twice := counts("twice")
+	t.Log(lines.Text())
+	testutil.ExpectFailure(t, twice, "it cannot be told from ioredis, so it gets MASTERDOWN")
 }

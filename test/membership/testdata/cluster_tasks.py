@@ -1,66 +1,57 @@
-"""Runs pipelines in many tasks of one asyncio client of HOST:PORT's cluster.
+"""For each line of input, runs a pipeline in each of two asyncio clients of HOST:PORT's cluster.
 
-Each has a counter of its own, and for that node only a command that all of them send.
-For each line of input, prints "ok" and the nodes in use, or "twice" if a counter was made twice.
+Each has a counter of its own, and for that node only a command that both send.
+Prints "ok" and the nodes in use, "failed", or "twice" if a counter was made twice.
 """
 
 import asyncio
 import itertools
 import sys
+from collections.abc import Iterator
 
+from redis import RedisError
 from redis.asyncio import RedisCluster
 
 victim = sys.argv[1]
 numbers = itertools.count()
-twice: list[str] = []
-
-
-def node_of(client: RedisCluster, key: str) -> str:
-    return client.nodes_manager.slots_cache[client.keyslot(key)][0].name
 
 
 def nodes_of(client: RedisCluster) -> set[str]:
     return {replicas[0].name for replicas in client.nodes_manager.slots_cache.values()}
 
 
-async def read(client: RedisCluster, keys: list[str]) -> None:
-    pipeline = client.pipeline()
-    for key in keys:
-        pipeline.get(key)
-    await pipeline.execute()
+def keys(client: RedisCluster, at_victim: bool) -> Iterator[str]:
+    slots = client.nodes_manager.slots_cache
+    return (key for n in numbers if (slots[client.keyslot(key := f"seats:{n}")][0].name == victim) == at_victim)
 
 
-async def sell(client: RedisCluster, shared: str) -> None:
-    for key in (f"seats:{n}" for n in numbers):
-        if node_of(client, key) == victim:
-            continue
-        try:
-            # The last reply is 0, which the client takes for none if it sends the pipeline again.
-            _, _, left = await client.pipeline().get(shared).incr(key).decr(key).execute()
-        except Exception as error:
-            print("failed", repr(error), file=sys.stderr)
-            continue
-        if left != 0:
-            twice.append(key)
-
-
-async def main() -> None:
+async def connect() -> RedisCluster:
     host, port = victim.rsplit(":", 1)
     # A node that stalls is listed last for a while.
     while len(nodes_of(client := await RedisCluster(host, int(port)))) < 3:
         await client.aclose()
-    own = (key for key in (f"fare:{n}" for n in itertools.count()) if node_of(client, key) == victim)
-    shared = list(itertools.islice(own, 100))
-    # Each connection shows by its keys that it goes by the slots.
-    await asyncio.gather(*(read(client, shared) for _ in range(32)))
-    tasks = [asyncio.create_task(sell(client, shared[0])) for _ in range(16)]
-    while await asyncio.to_thread(sys.stdin.readline):
-        nodes = nodes_of(client)
-        await asyncio.sleep(0.5)  # for the pipelines that were under way
-        print("twice" if twice else "ok", *sorted(nodes), flush=True)
-    for task in tasks:
-        task.cancel()
-    await client.aclose()
+    return client
+
+
+async def counts_once(client: RedisCluster, shared: str) -> bool:
+    key = next(keys(client, at_victim=False))
+    # The last reply is 0, which the client takes for none if it sends the pipeline again.
+    *_, left = await client.pipeline().get(shared).incr(key).decr(key).execute()
+    return left == 0
+
+
+async def main() -> None:
+    clients = [await connect(), await connect()]
+    own = list(itertools.islice(keys(clients[0], at_victim=True), 100))
+    for client, key in itertools.product(clients, own):  # these show the node that they go by the slots
+        await client.get(key)
+    for _ in sys.stdin:
+        try:
+            once = [await counts_once(client, own[0]) for client in clients]
+        except RedisError as error:
+            print("failed", repr(error), flush=True)
+            continue
+        print("ok" if all(once) else "twice", *sorted(set().union(*map(nodes_of, clients))), flush=True)
 
 
 asyncio.run(main())
