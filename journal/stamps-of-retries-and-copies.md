@@ -24,7 +24,7 @@ Another independent model found two ways past that rule. A `finally` clause rele
 | Hold the retry's message back until the task ends | A crash in between would lose the retry. |
 | **Refuse a write of a key whose doubt has left, and let the retry's own writes end a doubt** | Chosen. The refusal is also a `Retry`, so the task is neither failed nor sent twice. |
 
-In the retry, a `SET NX` that stored nothing ends no doubt. Nor does a decision without the message's ID, which may be a read.
+A read by `do` had also ended a doubt, so the retry counted twice. It no longer does, nor does a `SET NX` that stored nothing, or the retry's decision without the message's ID.
 
 **Cost.** An increment in doubt is made again if its retry first makes another decision on that key, as an answered one always is.
 

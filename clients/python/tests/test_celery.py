@@ -116,9 +116,12 @@ def prepare_and_count(task: Any, key: str, first: str) -> int:
         cache.delete(key, write_id=step)
     else:
         cache.do(key, *first.split(), write_id=None if first == "GET" else step)
-    with first_reply_is_lost(task):
-        cache.incr(key, write_id=MessageId(task.request.headers, step=1))
-    return int(cache.do(key, "GET") or 0)
+    try:
+        with first_reply_is_lost(task):
+            cache.incr(key, write_id=MessageId(task.request.headers, step=1))
+    finally:
+        count = int(cache.do(key, "GET") or 0)  # a read ends no doubt
+    return count
 
 
 @app.task(bind=True)

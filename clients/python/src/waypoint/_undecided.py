@@ -1,6 +1,7 @@
 """The decisions with a message's ID that got no answer. Only that ID can tell whether they were made."""
 
 import hashlib
+import re
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
@@ -9,6 +10,12 @@ from ._doubt import did_nothing
 from ._io import Word
 from .errors import WaypointError
 from .session import Session
+
+_READS = re.compile(
+    rb"EXISTS|TYPE|P?TTL|P?EXPIRETIME|GET|GETRANGE|H?STRLEN|HM?GET|HGETALL|HKEYS|HVALS|[HL]LEN|HEXISTS|[HSZ]SCAN|SMEMBERS"
+    rb"|SM?ISMEMBER|[SZ]CARD|ZM?SCORE|ZCOUNT|Z(REV)?(RANK|RANGE|RANGEBYSCORE)|LINDEX|LRANGE|EVAL(SHA)?_RO",
+    re.IGNORECASE,
+)
 
 
 class Doubts(dict[str, str]):
@@ -40,10 +47,12 @@ def _name_of(key: Word) -> str:
 
 def supersede(session: Session, words: Sequence[Word]) -> None:
     """Comes before a write, other than a decision with a message's ID."""
+    if words[0] == "WP.DO" and _only_reads(words[5] if words[3] == "ID" else words[3]):
+        return
     for doubts in [doubts for doubts in session._doubts.values() if doubts]:
         for name in map(_name_of, words[1:] if words[0] == "WP.ATOMIC" else words[1:2]):
             doubts.check(name)
-            # As in a redelivery, a decision on the way to the one in doubt may be a mere read.
+            # As in a redelivery, a decision with an ID of its own does not undo one of an earlier run.
             if words[0] != "WP.DO" or name in doubts.own:
                 doubts.pop(name, None)
 
@@ -52,7 +61,7 @@ async def decide(session: Session, words: Sequence[Word], run: Callable[[Sequenc
     """Runs `WP.DO key token ID stamp+step ...`, with the ID of any earlier call of that step that is in doubt."""
     stamp, _, step = str(words[4]).partition("+")
     doubts, name = _by_stamp.get(stamp), _name_of(words[1])
-    if doubts is None:
+    if doubts is None or _only_reads(words[5]):
         supersede(session, words)
         return await run(words)
     session._doubts = {other: kept for other, kept in session._doubts.items() if kept} | {stamp: doubts}
@@ -76,6 +85,10 @@ async def decide(session: Session, words: Sequence[Word], run: Callable[[Sequenc
         raise
     settle(changed=not (_sets_if_absent(words[5:]) and reply[1:] == [None]))
     return reply
+
+
+def _only_reads(command: Word) -> bool:
+    return isinstance(command, bytes) and _READS.fullmatch(command) is not None
 
 
 def _sets_if_absent(command: Sequence[Word]) -> bool:
