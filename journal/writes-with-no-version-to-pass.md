@@ -26,4 +26,16 @@ The client takes the cluster from its region's mark. A Python client now reads t
 
 Such a write gets `STALE` if its sync shows a later write of its key. We looked for a way to call that a success, but a write from before the call can have a later version, by a fast clock. It gets `BADID` if its TTL ends before it leaves. Any other write now leaves within the call, so the caller's next statement finds it under way. At first it still waited for a merge of its session's branches. An independent model showed that later writes passed it there, and that stamping it gave awaited writes a needless `STALE`. So a write now carries up to 512 tokens unmerged.
 
+## Three more ways in Node.js
+
+A later independent model read "abandoned" for nine keys in ten, in each of these.
+
+| when | cause | fix |
+| --- | --- | --- |
+| The response was a stream, with no fault. | Only a header passed the writes under way. | Each later part does too. It waits for a write that awaits a sync, since stamping that at every part would give awaited writes a needless `STALE`. |
+| The callee's nodes had stalled. | No copy could leave, so the write had no ID to pass. After `BADID` it also took a newer one. | Passing a write fixes its ID. |
+| The write was a decision, and the callee's region was cut off. | The client sent it again for 5 s, and a decision takes its place when it is decided. | It is not sent again once its response has ended. |
+
+**Cost.** In a passing fault, a decision that its handler did not await before responding may now fail where a retry had cured it. A copy that has left, or one that still awaits a sync, can be decided late as before.
+
 **Tests.** The conformance story "a write beats the session's first call, which had no answer", `test_write_beats_an_unanswered_first_call_through_a_slower_clock`, and the last cases of `order.test.ts`.

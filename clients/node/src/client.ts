@@ -345,7 +345,7 @@ export class Client extends Decisions {
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
     const own: Write | undefined = write && !id ? { ...write, lapsed } : undefined;
-    const ended = own && session.unanswered.add(written!, { write: own, sent, home: this.#shared });
+    const ended = own && session.unanswered.add(written!, { write: own, isDecision: name === "WP.DO", sent, home: this.#shared });
     let reply: unknown;
     try {
       reply = await this.#run(name, id ? withId(name, args, id) : args, patience, own);

@@ -61,12 +61,8 @@ export class WriteId {
   readonly #made = { monotonic: performance.now(), wall: Date.now() };
 
   /** @param ttlMs The write's TTL, which counts from the ID's time. */
-  constructor(private readonly clock: Clock, private readonly ttlMs = Infinity, leadMs = 0) {
-    this.#time = clock.now + leadMs;
-  }
-
-  get micros(): number {
-    return Math.floor(1000 * this.#time);
+  constructor(private readonly clock: Clock, private readonly ttlMs = Infinity, readonly micros = Math.floor(1000 * clock.now)) {
+    this.#time = micros / 1000;
   }
 
   /** A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later. */
@@ -87,7 +83,7 @@ export class WriteId {
     if (!mayLand) {
       // Without a lead, a TTL shorter than the way to the server would run out every time.
       const leadMs = expired ? Math.min(2 * (performance.now() - sent), MAX_LEAD_MS) : 0;
-      return () => new WriteId(this.clock, this.ttlMs, leadMs);
+      return () => new WriteId(this.clock, this.ttlMs, Math.floor(1000 * (this.clock.now + leadMs)));
     }
     const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
     const unseen = this.#time + age + MAX_DOUBT_MS < server;

@@ -27,9 +27,15 @@ export interface Write {
   ttlMs?: number;
   /** The command that does what this one would have, once its TTL has run out. */
   lapsed?: [name: string, args: Argument[]];
-  /** The time of its ID, once a copy has left. */
+  /** The time of its ID, once a copy has left or its session's time has passed it. */
   idMicros?: number;
+  /** Whether that has happened. It then keeps that ID, since a later one could beat its session's next write. */
+  passed?: boolean;
+  /** Whether only the copies that have left may still make it. */
+  sendsNoMore?: boolean;
 }
+
+const ttlOf = ({ ttlMs }: Write) => ttlMs && Math.ceil(ttlMs);
 
 export interface Request {
   name: string;
@@ -70,11 +76,11 @@ export class Delivery {
   #cancelled: WaypointError | undefined;
   #wake = () => {};
 
-  constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly rations: Rations, private readonly stats: Stats) {
+  constructor(private readonly request: Request, private readonly route: Route, private readonly clock: Clock, private readonly rations: Rations, private readonly stats: Stats) {
     const { write, wait } = request;
     this.#deadline = request.deadline;
     this.#wait = wait ?? { tokenWaitMs: 0, attempts: 0, tripMs: 0 };
-    this.#nextId = () => write && new WriteId(clock, write.ttlMs && Math.ceil(write.ttlMs));
+    this.#nextId = () => write && new WriteId(clock, ttlOf(write));
   }
 
   async run(): Promise<Answer> {
@@ -115,6 +121,10 @@ export class Delivery {
   #sendIfDue(): number {
     const [now, deadline, { quick }] = [performance.now(), this.#deadline, this.request];
     if (this.#denial) return deadline;
+    if (this.request.write?.sendsNoMore && this.#wait.attempts > 0) {
+      if (this.#copies.size === 0) throw this.#failure();
+      return deadline;
+    }
     for (const attempt of this.#copies.keys()) if (!attempt.connection.silent) return deadline;
     if (this.#needsRation && !this.rations.after(this.#copies.size).hasRoom(now)) return Math.min(now + ASK_AGAIN_MS, deadline);
     if (now >= this.#nextAt) {
@@ -134,10 +144,11 @@ export class Delivery {
   }
 
   #send(server: Server): void {
-    const id = (this.#id = this.#nextId());
+    const { write } = this.request;
+    const id = (this.#id = write?.passed ? (this.#id ?? new WriteId(this.clock, ttlOf(write), write.idMicros)) : this.#nextId());
     this.#nextId = () => id;
-    if (id) this.request.write!.idMicros = id.micros;
-    const [name, args] = (id?.lapsed && this.request.write?.lapsed) || [this.request.name, this.request.args];
+    if (id) write!.idMicros = id.micros;
+    const [name, args] = (id?.lapsed && write?.lapsed) || [this.request.name, this.request.args];
     const words = [name, ...(id ? withId(name, args, id.text) : args)];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
     if (this.#needsRation) {
@@ -174,7 +185,7 @@ export class Delivery {
     if (this.#id && error.code === "BADID") {
       this.#mayLand ||= this.#copies.size > 0;
       this.#abandon(); // their refusals must not be taken for those of the next copy
-      const nextId = this.#id.refused(error.message, attempt.sent, this.#mayLand);
+      const nextId = this.#id.refused(error.message, attempt.sent, this.#mayLand || Boolean(this.request.write?.passed));
       if (!nextId) throw error;
       this.#nextId = nextId;
     } else if (!error.retryable || (error.turnedAway && this.#turnedAway)) {

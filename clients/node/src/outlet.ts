@@ -70,9 +70,15 @@ export class Outlet {
 
   /**
    * Makes the header stand for the session's whole past. Call it before sending anything, the stream's end included, and
-   * send nothing if it fails. It returns no promise unless the session has moved.
+   * send nothing if it fails. It returns no promise unless the session has moved, or has writes under way.
    */
   cover(): Promise<void> | undefined {
+    const { leaving } = this.session.unanswered;
+    return leaving ? leaving.then(() => this.#cover()) : this.#cover();
+  }
+
+  #cover(): Promise<void> | undefined {
+    this.session.unanswered.passAll();
     if (this.session.bypasses !== this.#bypasses) return Promise.reject(lateCall("it has since used a row that the cache did not take"));
     const [past, pinned] = [this.#past(), this.#pinned];
     const isCovered = ([mark, arrival]: [string, number]) =>

@@ -138,7 +138,10 @@ export function answerWithToken(request: IncomingMessage, response: ServerRespon
       return result;
     };
   }
-  onEnd(response, () => (ending = true));
+  onEnd(response, () => {
+    if (!ending) session.unanswered.stopResending();
+    ending = true;
+  });
 }
 
 /**

@@ -24,6 +24,7 @@ const latest = (times: bigint[]) => times.reduce((a, b) => (a > b ? a : b));
 
 interface Sent {
   write: Write;
+  isDecision?: boolean;
   /** The tokens that it has. */
   sent: readonly string[];
   home: Home;
@@ -47,6 +48,7 @@ export class Unanswered {
   /** Those that the session's time has yet to pass. */
   readonly #ahead = new Set<Sent>();
   readonly #byKey = new Map<Argument, Set<Sent>>();
+  readonly #decisions = new Set<Write>();
   /** Those that have yet to leave, and have no stamp. */
   readonly #held = new Set<Held>();
   /** The time of the token that it last made for each cluster and era. The next takes that one's place. */
@@ -76,9 +78,11 @@ export class Unanswered {
   /** Lists a write until the call that this returns. */
   add(keys: readonly Argument[], entry: Sent): (mayLand: boolean) => void {
     this.#ahead.add(entry);
+    if (entry.isDecision) this.#decisions.add(entry.write);
     for (const key of keys) this.#byKey.set(key, (this.#byKey.get(key) ?? new Set<Sent>()).add(entry));
     return (mayLand) => {
-      if (mayLand) this.#pass(entry);
+      if (mayLand && entry.write.idMicros !== undefined) this.#pass(entry);
+      this.#decisions.delete(entry.write);
       this.#ahead.delete(entry);
       for (const key of keys) {
         const entries = this.#byKey.get(key);
@@ -97,6 +101,11 @@ export class Unanswered {
     }
   }
 
+  /** Comes as the task's response ends. A decision takes its place when it is decided, so a later copy could undo the caller's next. */
+  stopResending(): void {
+    for (const write of this.#decisions) write.sendsNoMore = true;
+  }
+
   passThoseOf(keys: readonly Argument[]): void {
     for (const key of keys) {
       const entries = this.#byKey.get(key);
@@ -111,7 +120,9 @@ export class Unanswered {
 
   #pass(entry: Sent): void {
     const { write, sent, home } = entry;
-    if (write.idMicros === undefined) return;
+    if (write.idMicros === undefined && home.region.cluster === undefined) return;
+    write.idMicros ??= Math.floor(1000 * home.region.now);
+    write.passed = true;
     this.#ahead.delete(entry);
     this.#passTime(home, sent, write.idMicros);
   }

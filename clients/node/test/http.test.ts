@@ -15,7 +15,7 @@ import { type Handle, HEADER, middleware, Session } from "../src/index.js";
 import { openHomes } from "../src/outlet.js";
 import type { Backend } from "../src/region.js";
 import { seal, unseal } from "../src/token.js";
-import { inSession, serve, signal } from "./serve.js";
+import { expectFailure, inSession, serve, signal } from "./serve.js";
 
 const call = ((input, init) => fetchIn({ session: Session.current(), compact: async () => {}, compactAfterCall: async () => {} } as unknown as Handle, input, init)) as typeof fetch;
 const tokenOf = (name: string) => seal(Buffer.from(name.padEnd(12)));
@@ -435,8 +435,7 @@ for (const [when, [want, answer]] of Object.entries(hasty)) {
 }
 
 for (const flag of ["writableEnded", "finished"] as const) {
-  const todo = flag === "finished" && "Node.js itself goes by that";
-  test(`a response whose end waits for a logout says that it has ended, in ${flag}`, { todo }, async (t) => {
+  test(`a response whose end waits for a logout says that it has ended, in ${flag}`, async (t) => {
     const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
     const ended: boolean[] = [];
     const url = await serve(t, (request, response) =>
@@ -445,7 +444,10 @@ for (const flag of ["writableEnded", "finished"] as const) {
         ended.push(response[flag], response.end("bye")[flag]);
       })),
     );
-    assert.deepEqual([await (await fetch(url)).text(), ended], ["bye", [false, true]]);
+    assert.equal(await (await fetch(url)).text(), "bye");
+    const check = () => assert.deepEqual(ended, [false, true]);
+    if (flag === "finished") await expectFailure(t, "Node.js itself goes by that", { actual: [false, false] }, check);
+    else check();
   });
 }
 

@@ -11,7 +11,7 @@ import { Gate, MAX_WAITING_LENGTH } from "../src/gate.js";
 import { Client, FakeClient, type Handle, HEADER, middleware, requestHeaders, Session, WaypointError } from "../src/index.js";
 import { Outlet } from "../src/outlet.js";
 import type { Backend } from "../src/region.js";
-import { serve, service, signal } from "./serve.js";
+import { expectFailure, serve, service, signal } from "./serve.js";
 
 const FAR_MARK = "open-0000000102";
 
@@ -129,13 +129,13 @@ test("another cluster's outage ends only the streams of sessions that use it", a
 });
 
 // Reading a stream that ends with its connection gives a session that mark.
-test("with several clusters, a stream outlasts a mark for every region", { todo: "its header may lack a cluster that the callee used" }, async (t) => {
+test("with several clusters, a stream outlasts a mark for every region", async (t) => {
   const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, severalClusters: true });
   t.after(() => client.close());
   const { session } = client.using(new Session());
   const outlet = new Outlet(session);
   session.merge("open");
-  await outlet.cover();
+  await expectFailure(t, "its header may lack a cluster that the callee used", { code: "LATEWRITE" }, () => outlet.cover());
 });
 
 test("a proxy pins nothing for its callee when it relays that one's header", () => {

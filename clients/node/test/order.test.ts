@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { Clock } from "../src/clock.js";
-import { Client, FakeClient, HEADER, Session, type WaypointError } from "../src/index.js";
+import { Client, FakeClient, HEADER, Session, WaypointError } from "../src/index.js";
 import type { Backend } from "../src/region.js";
-import { signal } from "./serve.js";
+import { Route } from "../src/route.js";
+import { Server } from "../src/server.js";
+import { service, signal } from "./serve.js";
 
 test("a write beats one that its caller has stopped waiting for", async (t) => {
   const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
@@ -121,4 +123,69 @@ test("a write in a wide fan-out waits for no merge, and so needs no stamp", asyn
   const write = cache.set("fanned out", "after");
   assert.deepEqual(run.mock.calls.map((call) => call.arguments[0]), ["WP.SET"]);
   await write;
+});
+
+test("a write that no server could take yet loses to its caller's next", async (t) => {
+  const connect = () => Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+  const [callee, caller] = [await connect(), await connect()];
+  t.after(() => (callee.close(), caller.close()));
+  const [best, own] = [Route.prototype.best, new WeakSet<Route>()];
+  let [begins, isOut] = [true, true];
+  t.mock.method(Route.prototype, "best", function (this: Route, now: number) {
+    if (begins) own.add(this);
+    return isOut && own.has(this) ? undefined : best.call(this, now);
+  });
+  const cache = callee.using(new Session());
+  const givenUp = cache.set("held back", "given up");
+  begins = false;
+  const next = caller.using(Session.import(cache.session.export()));
+  await next.set("held back", "later");
+  isOut = false;
+  await givenUp;
+  await next.sync();
+  assert.equal(String(await next.get("held back")), "later");
+});
+
+test("a stream's end passes a write that waits for a sync", async (t) => {
+  const connect = () => Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+  const [callee, caller] = [await connect(), await connect()];
+  t.after(() => (callee.close(), caller.close()));
+  const region = Reflect.get(callee, "region") as Backend;
+  const run = region.run.bind(region);
+  t.mock.method(region, "run", async (...args: Parameters<Backend["run"]>) => (args[0] === "WP.SYNC" ? run(...args).finally(() => setTimeout(500)) : run(...args)));
+  let givenUp: Promise<void> | undefined;
+  const url = await service(t, callee, (request, response) => {
+    response.write("working");
+    request.cache.session.merge(region.mark);
+    givenUp = request.cache.set("streamed", "given up");
+    response.end();
+  });
+  const cache = caller.using(new Session());
+  await (await cache.fetch(url)).text();
+  await cache.set("streamed", "later");
+  await givenUp;
+  await cache.sync();
+  assert.equal(String(await cache.get("streamed")), "later");
+});
+
+test("a decision is not sent again once its response has ended", async (t) => {
+  const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const { send } = Server.prototype;
+  let copies = 0;
+  t.mock.method(Server.prototype, "send", function (this: Server, ...[words, bulk, wake]: Parameters<Server["send"]>) {
+    if (words[0] !== "WP.DO" || copies++ > 0) return send.call(this, words, bulk, wake);
+    const attempt = send.call(this, ["PING"], bulk, () => {
+      if (attempt.reply !== undefined) attempt.reply = new WaypointError("TRYAGAIN", "the home is out of reach");
+      wake();
+    });
+    return attempt;
+  });
+  let givenUp: Promise<unknown> | undefined;
+  const url = await service(t, client, (request, response) => {
+    givenUp = request.cache.incr("abandoned").catch((error: WaypointError) => error.code);
+    response.end();
+  });
+  await (await fetch(url)).text();
+  assert.deepEqual([await givenUp, copies], ["TRYAGAIN", 1]);
 });

@@ -1,3 +1,4 @@
+import assert, { type AssertPredicate } from "node:assert";
 import { once } from "node:events";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -26,4 +27,10 @@ export function service(t: TestContext, cache: Handle | undefined, handler: (...
 export function signal() {
   let resolve = () => {};
   return { promise: new Promise<void>((done) => (resolve = done)), resolve };
+}
+
+/** Runs the test of a bug that is still open. It is skipped if it fails as expected, and fails if it passes. */
+export async function expectFailure(t: TestContext, bug: string, expected: AssertPredicate, body: () => unknown): Promise<void> {
+  await assert.rejects(async () => body(), expected, `this should fail, since ${bug}; if it passes now, make it an ordinary test`);
+  t.skip(`expected to fail: ${bug}`);
 }
