@@ -164,3 +164,20 @@ func TestDecisionsThatASetHasReplacedShowNowhereBesideALaterMessage(t *testing.T
 		w.expectSeat("blind")
 	})
 }
+
+func TestDecisionsThatAwaitTheirMendOutlastADelayedWrite(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		var delayed gateway.Op
+		w.across(func(home, far *machine) {
+			w.insist(far, w.seatOp(gateway.Del, nil))
+			w.runFor(10 * ms)
+			delayed = w.seatOp(gateway.Set, []byte("delayed"))
+			w.runFor(10 * ms)
+			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+		})
+		home := w.regions[0][0]
+		w.stepUntil("the delete", func() bool { return home.node.Status().Replicas[0].Watermark[1] > delayed.ID.Time })
+		w.expectError(w.attempt(home, delayed), gateway.ErrResend)
+		w.expectSeat("held")
+	})
+}

@@ -284,14 +284,36 @@ func TestDecisionsOutlastMoreDeletesThanStayInMemory(t *testing.T) {
 }
 
 func TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock(t *testing.T) {
-	expectFailure(t, "a delete whose ID leads the clock", "the holder read", Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
-		del := w.seatOp(gateway.Del, nil)
-		del.ID.Time += 200 * ms
-		w.highest = del.ID.Time
-		w.insist(w.regions[1][0], del)
-		w.runFor(5 * ms)
-		w.expectHeldThroughout(w.insist(w.regions[0][0], w.seatDecision("SET", "held", "NX")), w.machines)
-	})
+	atomic := gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
+	for name, story := range map[string]struct {
+		del  gateway.Op
+		then func(w *world, held *gateway.Op)
+	}{
+		"it is kept":       {blindWrites["a delete"], func(w *world, held *gateway.Op) { w.expectHeldThroughout(held, w.machines) }},
+		"an atomic delete": {atomic, func(w *world, _ *gateway.Op) { w.expectSeat("held") }},
+		"its holder deletes it": {blindWrites["a delete"], func(w *world, held *gateway.Op) {
+			w.runFor(120 * ms)
+			w.insist(w.regions[0][0], sentAfter(w.seatOp(gateway.Del, nil), held))
+			w.expectSeat("")
+		}},
+		"its holder's message replaces it": {blindWrites["a delete"], func(w *world, held *gateway.Op) {
+			message := w.insist(w.regions[0][0], sentAfter(gateway.Op{Kind: gateway.Stamp}, held))
+			w.insist(w.regions[1][0], asStep(blindWrites["a set"], message, 0))
+			w.expectSeat("blind")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
+				del := story.del
+				del.ID = w.seatOp(gateway.Del, nil).ID
+				del.ID.Time += 200 * ms
+				w.highest = del.ID.Time
+				w.insist(w.regions[1][0], del)
+				w.runFor(5 * ms)
+				story.then(w, w.insist(w.regions[0][0], w.seatDecision("SET", "held", "NX")))
+			})
+		})
+	}
 }
 
 func TestDecisionsFromAfarAreAnsweredThoughTheCallersGroupIsDown(t *testing.T) {

@@ -40,6 +40,16 @@ func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
 	}
 }
 
+// deletesAhead reports whether a delete must wait for the clock to reach its version, as a fast client's does. Its key's
+// home is elsewhere, and could otherwise create a value after the acknowledgement, but with a date below that version.
+func (s *writes) deletesAhead(req *wire.Request) bool {
+	if !deletes(req) || req.Write.OfMessage {
+		return false
+	}
+	version, _ := s.backdated(s.env.Self, req)
+	return version.Time > s.env.Present() && !s.decisions.isHomeOf(req.Keys[0])
+}
+
 // mayLackResults reports whether the group is known to decide, or the replica would not have heard of that.
 // Other shards are spared the wait, which in an overload would fall on every write.
 func (s *writes) mayLackResults() bool {
@@ -73,7 +83,7 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 		version, _ := s.backdated(from, req)
 		key, hash := req.Keys[0], keyspace.Hash(req.Keys[0])
 		s.decisions.recallResult(hash, key)
-		top, _ := s.store.Find(hash, key, &mvcc.Everything)
+		top, _ := s.ruled().Find(hash, key, &mvcc.Everything)
 		outdated := mvcc.Outdates(&top, version) && req.Write.Resent < mvcc.DateOf(&top).Time
 		if outdated && !s.store.Awaits(hash, key, version) { // another copy of a mark may have come in time
 			s.refuse(from, req.ID, wire.Outdated)

@@ -99,6 +99,11 @@ func (s *vacancy) SeekKeys(budget int) (left int) {
 		for _, e := range s.own().after(s.own().firm) {
 			s.meetKey(e.Key, &e.Record, false)
 		}
+		for _, key := range s.crossings.Keys() {
+			for change := range s.crossings.Of([]byte(key)) {
+				s.meetKey(change.Key, &change.Record, false)
+			}
+		}
 		for e := range s.store.Unsettled() {
 			s.meetKey(e.Key, &e.Record, true)
 			budget--
