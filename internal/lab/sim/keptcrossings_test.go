@@ -181,3 +181,27 @@ func TestDecisionsThatAwaitTheirMendOutlastADelayedWrite(t *testing.T) {
 		w.expectSeat("held")
 	})
 }
+
+func TestDecisionsThatAnExpiredSetHasReplacedStayGoneAfterARestart(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		w.part(w.machines[:6], w.regions[2], 2*second) // so that the logs keep the result
+		w.across(func(home, far *machine) {
+			brief := w.seatOp(gateway.Set, []byte("brief"))
+			brief.TTL = 20 * ms
+			w.insist(far, brief)
+			w.runFor(50 * ms)
+			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+		})
+		w.runFor(1500 * ms)
+		before := string(w.insist(w.regions[0][0], gateway.Op{Keys: [][]byte{seat}}).Results[0].Value)
+		for _, m := range w.regions[0] {
+			m.stopAsPlanned()
+			m.start()
+			w.runFor(100 * ms)
+		}
+		w.awaitReady()
+		w.runFor(second)
+		w.expectSeat(before)
+	})
+}

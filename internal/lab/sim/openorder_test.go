@@ -41,16 +41,6 @@ func TestAResendThatTheNetworkDelayedLeavesALaterIncrement(t *testing.T) {
 	})
 }
 
-func TestADecisionThatTheNetworkDelayedLeavesALaterOne(t *testing.T) {
-	expectFailure(t, "a delayed decision", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
-		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
-		w.runFor(second)
-		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
-		w.attempt(m, delayed)
-		w.expectSeat("later")
-	})
-}
-
 func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T) {
 	expectFailure(t, "an atomic delete that crosses a hold", "the holder read", Chaos, []int{3, 3}, asItIs, func(w *world) {
 		far, write := w.regions[1], gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
@@ -72,11 +62,12 @@ func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T
 func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
 	expectFailure(t, "a write that arrives after a mend", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
 		var slow gateway.Op
+		counted := w.insist(w.regions[0][0], w.seatDecision("INCR"))
 		w.across(func(home, far *machine) {
-			slow = w.seatOp(gateway.Set, []byte("slow"))
+			slow = sentAfter(w.seatOp(gateway.Set, []byte("slow")), counted)
 			w.runFor(10 * ms)
 			w.insist(far, asStep(blindWrites["a delete"], w.stampAt(far), 0))
-			w.expectReply(home, w.seatDecision("INCR"), "1")
+			w.expectReply(home, w.seatDecision("INCR"), "2")
 		})
 		w.runFor(second)
 		w.insist(w.regions[0][0], slow)

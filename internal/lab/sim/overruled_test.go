@@ -331,3 +331,28 @@ func TestDecisionsFromAfarAreAnsweredThoughTheCallersGroupIsDown(t *testing.T) {
 		w.awaitReady()
 	})
 }
+
+func TestADecisionThatTheNetworkDelayedLeavesALaterOne(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
+		w.runFor(second)
+		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
+		w.expectError(w.attempt(m, delayed), gateway.ErrResend)
+		w.expectSeat("later")
+		w.expectReply(m, delayed, "later")
+	})
+}
+
+func TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		var queued []gateway.Op
+		for range 30 {
+			queued = append(queued, w.seatDecision("GETSET", "next"))
+			w.runFor(20 * ms)
+		}
+		for i := range queued {
+			w.expectError(w.attempt(w.machines[i%3], queued[i^1]), nil) // and a little out of turn
+			w.runFor(20 * ms)
+		}
+	})
+}

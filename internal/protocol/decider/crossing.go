@@ -34,7 +34,7 @@ type retiming struct {
 // missedBy reports whether a record is a result that still has the deadline from before the change.
 // One that was decided after the new deadline must not end by it.
 func (t *retiming) missedBy(r *mvcc.Record) bool {
-	if t.source.Time == 0 || !mvcc.Decided(r) {
+	if t.source == (stamp.Version{}) || !mvcc.Decided(r) {
 		return false
 	}
 	dates := mvcc.DatesOf(r)

@@ -1,6 +1,8 @@
 package decider
 
 import (
+	"cmp"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
@@ -41,7 +43,7 @@ func (c *call) date(b *batch) stamp.Version {
 
 // redate notes that a call has changed a cell to a state. One that only finds it wanting gets no date, and so beats no write.
 func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
-	last := &cell.dates.Made
+	last, sent := &cell.dates.Made, max(cell.lastSent(), min(c.name.Time, b.Time))
 	if cell.state.Found && next.Found && !next.Replaced {
 		last = &cell.dates.Retimed
 	}
@@ -56,16 +58,31 @@ func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
 	if date := c.date(b); last.Less(date) {
 		*last = date
 	}
+	if cell.dates.Sent = (stamp.Version{}); sent+nodeview.ReadWait < cell.lastChanged() {
+		cell.dates.Sent.Time = sent
+	}
 }
 
-// undoesLaterWrite reports whether a call that may have been given up finds a write from after that. Only after
-// a pause do other decisions count, or a busy key would have every call of an overloaded cluster sent twice.
+func (c *cell) lastChanged() stamp.Time { return max(c.dates.Made.Time, c.dates.Retimed.Time) }
+
+// lastSent returns about when the latest call that has changed the key was sent.
+func (c *cell) lastSent() stamp.Time { return cmp.Or(c.dates.Sent.Time, c.lastChanged()) }
+
+// undoesLaterWrite reports whether a call that may have been given up finds a write from after that. Unless it has waited
+// in a pause, another decision counts only if it was sent well after this one. An overloaded cluster keeps its calls in that
+// order, and so does not have each on a busy key sent twice.
 func (c *call) undoesLaterWrite(cell *cell) bool {
 	written := cell.base.Version.Time
-	if c.AfterPause && c.Watch == nil && !keycmd.UndoesNothing(c.command(), cell.state.Found) {
-		written = max(written, cell.dates.Made.Time, cell.dates.Retimed.Time)
+	switch {
+	case !c.writes || c.Wanted == 0:
+		return false
+	case c.Watch != nil || keycmd.UndoesNothing(c.command(), cell.state.Found):
+	case c.AfterPause:
+		written = max(written, cell.lastChanged())
+	default:
+		written = max(written, cell.lastSent()-nodeview.ReadWait)
 	}
-	return c.writes && c.Wanted != 0 && c.Wanted < written
+	return c.Wanted < written
 }
 
 // datedResult returns the cell's result with its dates.

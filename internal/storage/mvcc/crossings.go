@@ -240,16 +240,30 @@ func entryOf(key []byte, r *Record, e *Entry) *Entry {
 	return e
 }
 
-// add also drops the results that every view has a later one for.
+// add keeps each copy of a result, since a view may show only the one that was stamped first.
+// It drops the results that every view has a later one for.
 func (x *crossing) add(k KeptResult, horizon *stamp.Vector) {
-	if i, found := slices.BinarySearchFunc(x.results, k.Version, func(o KeptResult, v stamp.Version) int { return compareVersions(o.Version, v) }); !found {
+	i, _ := slices.BinarySearchFunc(x.results, k.Version, func(o KeptResult, v stamp.Version) int { return compareVersions(o.Version, v) })
+	isNew := true
+	for ; i < len(x.results) && x.results[i].Version == k.Version; i++ {
+		o := &x.results[i]
+		if o.giveWayTo(k.Limit); o.Highest.Less(k.Highest) {
+			o.Highest = k.Highest
+		}
+		k.Limit, k.Highest = o.Limit, o.Highest
+		isNew = isNew && !o.showsWith(k.Entry)
+	}
+	if isNew {
 		x.results = slices.Insert(x.results, i, k)
-	} else if x.results[i].giveWayTo(k.Limit); x.results[i].Highest.Less(k.Highest) {
-		x.results[i].Highest = k.Highest
 	}
 	for settled := (View{At: *horizon}); len(x.results) > 1 && settled.admits(x.results[1].Entry); {
 		x.results = x.results[1:]
 	}
+}
+
+// showsWith reports whether every view that admits o admits e.
+func (e *Entry) showsWith(o *Entry) bool {
+	return e.From == 0 || e.Origin == o.Origin && e.From <= o.From && o.Deps.Covers(&e.Deps) && (e.Homebound || !o.Homebound)
 }
 
 // allOf returns a key's entries, given its highest, which may have spilled. One with no key

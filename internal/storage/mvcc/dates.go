@@ -14,6 +14,8 @@ type Dates struct {
 	Source stamp.Version
 	// Created is when a decision last gave the key a value where it had none, if it has had one ever since. It leads no clock.
 	Created stamp.Version
+	// Sent is when the latest of the calls that changed it was sent, if that was long before it was made, and otherwise zero.
+	Sent stamp.Version
 }
 
 // SetDates gives them to a new result.
@@ -58,8 +60,8 @@ func Outdates(r *Record, version stamp.Version) bool {
 	return r.Version.Less(version) && version.Less(DateOf(r))
 }
 
-func (d *Dates) fields() [4]*stamp.Version {
-	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created}
+func (d *Dates) fields() [5]*stamp.Version {
+	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created, &d.Sent}
 }
 
 // Stored dates are an itemDates, a byte with a bit for each that is not zero, and then those.

@@ -36,3 +36,18 @@ func TestOnlyAnOrdinaryWriteComesBetweenAResultAndAMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewShowsAResultWhoseLaterCopyCameFirst(t *testing.T) {
+	result, del := Record{Version: stamp.Version{Time: longAgo}, Type: table.List}, Record{Version: stamp.Version{Time: longAgo + 1}, Flags: Dead, Expires: longAgo + 1}
+	SetDates(&result, Dates{Made: stamp.Version{Time: longAgo + 2}, Created: stamp.Version{Time: longAgo + 2}})
+	s, c := New(slab.NewOnHeap()), new(Crossings)
+	for _, e := range []*Entry{stamped(0, longAgo+1, del), stamped(0, longAgo+9, result), stamped(0, longAgo+3, result)} {
+		c.Note(s, e.Hash, e.Key, &e.Record, e, Wait{})
+		s.Add(e)
+	}
+	for at, want := range map[stamp.Time]int{longAgo + 2: 0, longAgo + 3: 1, longAgo + 9: 1} {
+		if got := (Ruled{s, c}).Count(&View{At: stamp.Vector{at}}); got != want {
+			t.Errorf("the view at %d has %d keys, and not %d", at, got, want)
+		}
+	}
+}
