@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
 
@@ -203,5 +204,19 @@ func TestDecisionsThatAnExpiredSetHasReplacedStayGoneAfterARestart(t *testing.T)
 		w.awaitReady()
 		w.runFor(second)
 		w.expectSeat(before)
+	})
+}
+
+func TestDecisionsTakeOnAChangeOfTTLOfAShardsFirstFill(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		miss := w.insist(w.regions[0][0], gateway.Op{Keys: [][]byte{seat}, Load: new(wire.LoadOptions)})
+		w.insist(w.regions[0][0], sentAfter(gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("5"), Ticket: miss.Results[0].Ticket}, miss))
+		w.across(func(home, far *machine) {
+			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 2 * second})
+			w.expectReply(home, w.seatDecision("INCR"), "6")
+		})
+		w.expectSeat("6")
+		w.runFor(second)
+		w.expectSeat("")
 	})
 }
