@@ -45,3 +45,12 @@ A set that has expired no longer passes for a delete.
 `keptcrossings_test.go` in the simulator has a story for each, and each fails at 51010681. With one delete for each key, five of the six ways to disturb the home fail there.
 
 Seed 310002679 of that commit was the oracle's mistake. It took a delayed write for one of its caller's region, though it delivers that to the first.
+
+## What testers then added
+
+- **A holder read the write that it had overruled**, in 1% of reads and with no fault. A second replica had published the result again, with a later stamp, and the note kept only the first copy to arrive. It now keeps each that some view needs.
+- **A move of the home lost 18,000 of 50,000 holds** just after a cut. That was the guess above, and its script passes.
+- **An `EXPIRE` of a fill was lost** to the key's first decision, if the shard had yet to purge a tombstone. Such a fill's version has no time, which passed for no change at all.
+- **The guard for late writes, and the search of a changing scope,** looked past the note. A delayed `SET` could so erase a hold that awaited its mend.
+
+A hold that an expired `SET` had replaced came back at a restart. That had been suspected, and a story shows it at 51010681. Nothing is judged again at a start now.

@@ -384,21 +384,3 @@ func (r Ruled) KeepHidden(hash uint64, key []byte, record *Record, view *View, u
 	}
 	r.Store.KeepHidden(hash, key, record, view, until)
 }
-
-// Count is as the Store's.
-func (r Ruled) Count(view *View) int {
-	n := r.Store.Count(view)
-	for _, x := range r.Crossings.byKey {
-		key, hash := x.last().Key, x.last().Hash
-		r.RecallAbsent(hash, key)
-		shown, _ := r.FindInMemory(hash, key, view)
-		switch result := r.Crossings.Overruling(key, &shown, view); {
-		case result == nil || result.Flags&Dead == shown.Flags&Dead:
-		case shown.Flags&Dead != 0:
-			n++
-		default:
-			n--
-		}
-	}
-	return n
-}

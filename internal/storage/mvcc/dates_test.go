@@ -45,9 +45,10 @@ func TestAViewShowsAResultWhoseLaterCopyCameFirst(t *testing.T) {
 		c.Note(s, e.Hash, e.Key, &e.Record, e, Wait{})
 		s.Add(e)
 	}
-	for at, want := range map[stamp.Time]int{longAgo + 2: 0, longAgo + 3: 1, longAgo + 9: 1} {
-		if got := (Ruled{s, c}).Count(&View{At: stamp.Vector{at}}); got != want {
-			t.Errorf("the view at %d has %d keys, and not %d", at, got, want)
+	for at, want := range map[stamp.Time]bool{longAgo + 2: false, longAgo + 3: true, longAgo + 9: true} {
+		e := stamped(0, 0, del)
+		if got, _ := (Ruled{s, c}).Find(e.Hash, e.Key, &View{At: stamp.Vector{at}}); Decided(&got) != want {
+			t.Errorf("the view at %d shows %+v", at, got)
 		}
 	}
 }

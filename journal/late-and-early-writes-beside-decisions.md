@@ -1,0 +1,25 @@
+# Late and early writes beside decisions
+
+These cases were [left open](blind-writes-against-decisions.md#what-is-left) by an earlier change. Independent models and the simulator had found them.
+
+## A delete whose ID leads the clock
+
+Another region acknowledged it, the home then granted a hold, and the hold's date was below the delete's version. Overruling the delete had been tried. The mend then lay above the holder's own later writes, and making the mend wait would stop the key's decisions.
+
+So the delete waits. Outside its key's home, a replica logs it only once its clock is within a heartbeat of the version. Whatever follows the acknowledgement then has a later date, and the usual rule applies.
+
+**Cost.** Such a delete takes as long as its ID or token leads cluster time, which is at most 250 ms. That holds for every key, since any may be about to have its first decision.
+
+**Test.** `TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock`, with the two cases that the first try lost.
+
+## A decision that the network delayed
+
+A client gave up on a `GETSET`, made another, and the first then ran over it. A late decision counted other decisions against it only after a pause. Counting all would have every call on a busy key sent twice in an overload.
+
+An overload keeps calls roughly in the order of their sending, and a delayed one is out of that order. So a result now says when its latest call was sent. A decision is asked for again if it would undo one that was sent over 100 ms after it.
+
+**Cost.** A retry that newer calls have overtaken takes one more attempt for each server that its client tries. A result has 16 more bytes if its call took over 100 ms to arrive.
+
+**Tests.** `TestADecisionThatTheNetworkDelayedLeavesALaterOne` and `TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain`.
+
+**What is left.** A client that gives up within 100 ms is not protected, and nor is a resend that is itself delayed. [The last copy can always be late](blind-writes-against-decisions.md#what-no-fix-can-do).
