@@ -356,3 +356,44 @@ func TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
+	for name, region := range map[string]int{"at home": 0, "afar": 1} {
+		t.Run(name, func(t *testing.T) {
+			forBlindWrites(t, []int{3, 3}, asItIs, func(w *world, slow gateway.Op) {
+				counted := w.insist(w.regions[0][0], w.seatDecision("INCR"))
+				w.across(func(home, far *machine) {
+					slow.ID = w.seatOp(gateway.Set, nil).ID
+					w.runFor(10 * ms)
+					w.insist(far, asStep(blindWrites["a delete"], w.stampAt(far), 0))
+					w.runFor(ms)
+					w.expectReply(home, w.seatDecision("INCR"), "2")
+				})
+				w.runFor(second)
+				m, slow := w.regions[region][0], sentAfter(slow, counted)
+				w.expectError(w.attempt(m, slow), gateway.ErrResend)
+				w.expectSeat("2")
+				w.insist(m, slow)
+				w.expectSeat(map[bool]string{true: "", false: "blind"}[slow.Kind == gateway.Del])
+				w.insist(w.regions[0][0], w.seatDecision("GETSET", "later"))
+				w.insist(m, slow)
+				w.expectSeat("later")
+			})
+		})
+	}
+}
+
+func TestAWriteThatACutKeptFromTheHomeIsNotLostBelowAnOverruledMessage(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		w.part(w.machines[:6], w.regions[2], 2*second)
+		written := w.insist(w.regions[2][0], w.seatOp(gateway.Set, []byte("100")))
+		w.across(func(home, far *machine) {
+			w.insist(far, asStep(blindWrites["a set"], w.stampAt(far), 0))
+			w.runFor(ms)
+			w.expectReply(home, w.seatDecision("INCR"), "1")
+		})
+		w.runFor(2500 * ms)
+		w.expectReply(w.regions[2][0], sentAfter(w.seatDecision("INCR"), written), "101")
+	})
+}
