@@ -23,3 +23,23 @@ An overload keeps calls roughly in the order of their sending, and a delayed one
 **Tests.** `TestADecisionThatTheNetworkDelayedLeavesALaterOne` and `TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain`.
 
 **What is left.** A client that gives up within 100 ms is not protected, and nor is a resend that is itself delayed. [The last copy can always be late](blind-writes-against-decisions.md#what-no-fix-can-do).
+
+## A write below an overruled message
+
+A session set a key to 1000 in another region, and its `INCR` then answered 2. The home had written a result again above a message, and so above that `SET`, which came a moment later. Seeds 320011145 and 320012028 of 2289738e show it.
+
+If the overruled write is a delete from before the value's creation, nothing is lost: the write, the delete and the result make an order that explains every reply. Below a message there may be no such order.
+
+| option | why not |
+| --- | --- |
+| Mend only when no lower write can arrive | That is 60 s, in which the shard's reads take the node's lock. The late write would then let the message erase those decisions. |
+| Refuse the write | A third region may have acknowledged it already. |
+| **The home makes the write again** | |
+
+Only the last was built. A result that was written above a message says how far it has read. An ordinary write between that and its version now counts as any other that the result missed: it is asked for again if it is late, and otherwise replaces the result.
+
+**Cost.** Such a result has 16 more bytes, as have those that follow it for a minute.
+
+**Tests.** `TestAWriteBelowAnOverruledMessageIsNotLost` and its neighbour.
+
+**What is left.** The home's note of that write is only in its replicas' memory, as is that of a change of TTL. If all three stop in the moment before the next batch, or the write reaches them only by a copy, it loses as it would have to the message. So does a hint.
