@@ -60,6 +60,7 @@ func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T
 				m.writeJournal()
 				old := len(m.disk.batches)
 				for m.node.BeginCheckpoint(); !m.node.ContinueCheckpoint(10_000); {
+					m.writeJournal()
 				}
 				m.writeJournal()
 				m.leave()

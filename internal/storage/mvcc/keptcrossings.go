@@ -32,7 +32,10 @@ func (c *Crossings) Keys() []string { return slices.Sorted(maps.Keys(c.byKey)) }
 func (c *Crossings) Of(key []byte) iter.Seq[*CrossingChange] {
 	return func(yield func(*CrossingChange) bool) {
 		x := c.byKey[string(key)]
-		for i := 0; x != nil && i < len(x.results) && yield(&CrossingChange{x.results[i], x.Since, x.Stable}); i++ {
+		for i := 0; x != nil && i < len(x.results); i++ {
+			if !yield(&CrossingChange{x.results[i], x.Since, x.Stable}) {
+				return
+			}
 		}
 	}
 }

@@ -27,10 +27,11 @@ func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 		for last, data := old.Version.Time, old.History; len(data) > 0; {
 			item, n := binary.Uvarint(data)
 			label, number := splitItem(item)
+			if label == itemValued && e.Flags&Dead == 0 && endsWithValued(data[n:]) {
+				break
+			}
 			if label == itemPrior && n > 0 && len(data) >= n+8 {
 				n += 8
-			} else if label == itemValued && e.Flags&Dead == 0 && endsWithValued(data[n:]) {
-				break
 			} else if n <= 0 || label >= itemSeen {
 				return nil, false
 			}
