@@ -145,7 +145,7 @@ func (e *Entry) mayEndForgotten() bool {
 // Changer returns an unsettled change of TTL, of another version, that has made what the view
 // shows of a key, or nil. Whoever is shown that depends on the change.
 func (s *Store) Changer(hash uint64, key []byte, shown *Record, view *View) *Entry {
-	return s.chains.get(hash).changer(key, shown, view)
+	return s.chains.of(hash, key).changer(key, shown, view)
 }
 
 func (c *chain) changer(key []byte, shown *Record, view *View) *Entry {
