@@ -1,24 +1,20 @@
-# A cluster that came from an export granted a hold again
+# A cluster that comes from an export grants a hold again
 
 **Found by** reading, by a model. It was a stated limit.
 
 **How it showed.** A seat was held after an export. A new cluster imported that file, and at once gave the seat to somebody else.
 
-**Cause.** An export is a loss of every later decision, but nothing told the new cluster so.
+**Cause.** An export is a loss of every later decision, but nothing tells the new cluster so.
 
-**Fix.** At a file's first line, `waypoint import` puts a halt on every rule of the table of homes. That is the halt that a change of scope already carries, so it follows its keys, shows in status, refuses older IDs, and ends with `home resume`. Only `PUT` and reads pass it, since the import needs those.
+**Attempt.** At a file's first line, `waypoint import` put a halt on every rule of the table of homes. That is the halt that a change of scope carries, so it followed its keys, showed in status, and ended with `home resume`. Only `PUT` and reads passed it. The hold was then refused, on real processes. It was taken out for these reasons:
 
-| option | verdict |
-| --- | --- |
-| Halt when the import ends | Clients may start once it has begun. |
-| Halt only if the file has decided keys | The first hold may have come after the export. |
-| A reserved key in each shard, like the lease | It would need no other region. But every path of a shard's own halt would have to let `PUT` through. Not built. |
+- Export and import are promised to run beside clients, and a new cluster to take a backup with no further step. An unattended restore now ended with every counter and collection refused.
+- A change of homes needs every region, so an import could not end during a cut.
+- An independent tester's script, which uses counters during and after a restore, could no longer pass.
 
-A file with no first line halts nothing: it was written by hand, or by a release that made no decisions. Nor does `--overwrite`, which is for a cluster in use.
+**No narrower halt will do.** Take two sources whose exports are the same, byte for byte. In one a hold is granted afterwards, and in the other none is. The new cluster gets the same file and the same request in both, so it refuses a decision in the second or grants the hold again in the first. The file cannot even say which keys to refuse, since the hold's key need not be in it. Only the operator knows, and can keep clients out for as long as a hold lasts.
 
-**Cost.** Every restore needs a `home resume`. A change of homes needs every region. If one is away, the rows are loaded after 10 s, and the command then waits for it; until then the home still decides. The table has one new flag.
-
-**Test.** `TestARestoreHaltsDecisionsFromItsStartUntilTheyAreResumed`.
+`hold_after_a_backup_is_imported.py` still shows the bug.
 
 ## A restore undid a delete that was on its way
 
@@ -34,4 +30,4 @@ A file with no first line halts nothing: it was written by hand, or by a release
 
 ## A decision ahead of its row that left the same bytes
 
-The same model sent `INCR` and `SET NX` ahead of rows whose value was 1, and the restore did not name those keys. It takes an equal value for its own, from a retry or an earlier run. The halt now keeps such commands out once the import says that clients may start. For earlier ones it compares deadlines too, which catches any hold with a TTL (`TestARestoreNamesTheRowsThatDecisionsCameAheadOf`). An equal value with an equal deadline, from before the import, still passes.
+The same model sent `INCR` and `SET NX` ahead of rows whose value was 1, and the restore did not name those keys. It takes an equal value for its own, from a retry or an earlier run. It now compares deadlines too, which catches any hold with a TTL (`TestARestoreNamesTheRowsThatDecisionsCameAheadOf`). An equal value with an equal deadline still passes.

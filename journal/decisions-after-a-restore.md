@@ -16,6 +16,6 @@ An independent test of the fix, by a model, found that status hid this halt unti
 
 **A backup that was written over the files.** An independent test of restores, by a model, backed up running nodes with `cp -a`, stopped them, and copied the backups over the originals. A hold was granted twice. The witness had kept its inode, so the journal was only unproved, and no copy. A journal now makes a new witness as it closes, as it already did on opening (`TestACopyOfAnOpenJournalShowsThoughItIsWrittenOverTheClosedOne`). We first counted any open journal with a changed manifest as a copy. That also catches nodes that were killed, but a `chown` at a container's start would then halt decisions after every crash of a group, so it was not kept.
 
-**What stays.** A backup from the last 5 s of a run that was killed, if it is written over the files, passes for a `chown`; [an older one shows](a-backup-over-a-killed-node.md). A snapshot of a whole volume keeps its inodes, and [cannot be told from a reboot](copied-journals.md#what-stays). Only `--restored` halts that. An import [halts decisions too](a-hold-after-an-import.md).
+**What stays.** A backup from the last 5 s of a run that was killed, if it is written over the files, passes for a `chown`; [an older one shows](a-backup-over-a-killed-node.md). A snapshot of a whole volume keeps its inodes, and [cannot be told from a reboot](copied-journals.md#what-stays). Only `--restored` halts that. An import into a new cluster [halts nothing either](a-hold-after-an-import.md).
 
 **Tests.** `TestDecisionsHaltOnceAWholeClusterIsPutBackFromCopies`, `TestStatusTellsOfAStartFromCopiesBeforeAnyDecision` and `TestDecisionsGoOnIfAGroupHasTwoOriginalDisks`.

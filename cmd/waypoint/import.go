@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +25,6 @@ type importCmd struct {
 func (*importCmd) Help() string {
 	return `Each key keeps its deadline, and no value is replaced. A file's rows are taken only for keys that have never been written, ` +
 		`so restore into a new cluster. One that has forgotten any key refuses the file, unless you give --overwrite. ` +
-		`A restore halts decisions until "waypoint home resume", since the backup lacks any later hold. ` +
 		`--from works in any cluster, while clients write to the old cache and then to this one. It then compares the two, and fails ` +
 		`with the keys that differ. With --overwrite it gives those the old cache's values, and changes nothing else.`
 }
@@ -63,15 +61,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 		}
 		return loader.Restore(ctx, m, rows, printDiffering)
 	}
-	halt := importHalt{flags: c.clusterFlags}
-	rows := jsonrows.ReadBackup(input, func() error {
-		if c.Overwrite { // it is for a cluster that is in use, and has its own holds
-			return nil
-		}
-		return halt.begin(ctx)
-	})
-	err := c.loadRows(ctx, rows, 0, restore, "import into a new cluster")
-	return cmp.Or(err, halt.finish())
+	return c.loadRows(ctx, jsonrows.ReadExport(input), 0, restore, "import into a new cluster")
 }
 
 func printDiffering(key string) { fmt.Fprintf(os.Stderr, "differs: %q\n", key) }

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -67,17 +66,7 @@ func TestANewClusterTakesExportsOfAnyAgeThoughItEvictsAndIsCut(t *testing.T) {
 	testutil.Eventually(t, "us-west writes", func() bool {
 		return errors.Join(west.Do("SET", "fare", "455").Err(), west.Do("DEL", "seat").Err()) == nil
 	})
-	var importer sync.WaitGroup
-	importer.Go(func() {
-		if out, err := waypoint(t, "import", "--dir", s.cluster.Dir(), "--region", "us-east", file); err != nil || !strings.Contains(out, "4 cached, 1 skipped") {
-			t.Errorf("the import gave %v:\n%s", err, out)
-		}
-	})
-	defer importer.Wait() // it ends once every region has halted its decisions
-	east := s.dial("us-east-1")
-	testutil.Eventually(t, "the rows are loaded", func() bool {
-		return resptest.Text(east.Do("MGET", "fare", "hold", "hint", "seat")) == "*[$399 $12A $7 $1]"
-	})
+	wantOutput(t, "4 cached, 1 skipped", "import", "--dir", s.cluster.Dir(), "--region", "us-east", file)
 	s.cluster.Fault("heal")
 	s.everyNode("MGET fare hold hint seat", "*[$455 $12A $7 _]")
 	s.everyNode("WP.ROWS hold hint new", " $12A _]")

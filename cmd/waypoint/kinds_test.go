@@ -145,6 +145,5 @@ func TestEveryKindOfRecordOutlastsEveryCarrier(t *testing.T) {
 	second := start()
 	wantOutput(t, "15 cached", "import", "--dir", second.Dir(), file)
 	checkKinds(t, "a restore", dial(second), false)
-	wantOutput(t, "", "home", "resume", "--dir", second.Dir())
 	changeKinds(t, "a restore", dial(second))
 }

@@ -107,20 +107,6 @@ func (a *Admin) ResumeHomes(ctx context.Context) error {
 	return err
 }
 
-// HaltForImport stops every decision until ResumeHomes, but for those that store a backup's rows.
-func (a *Admin) HaltForImport(ctx context.Context) error {
-	regions, err := a.surveyOthers(ctx)
-	if err != nil {
-		return err
-	}
-	var now stamp.Time
-	for _, r := range regions {
-		now = max(now, r.now())
-	}
-	_, err = a.changeHomes(ctx, topology.HomeChange{Do: topology.HaltForImport, At: now})
-	return err
-}
-
 // changeHomes takes the table through the steps of topology.Homes, and returns the map
 // that has the change in effect. It also finishes any change that was interrupted.
 func (a *Admin) changeHomes(ctx context.Context, change topology.HomeChange) (m *topology.Map, err error) {

@@ -97,9 +97,6 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 		d.refuse(c, wire.Raise)
 		return true
 	}
-	if rule.Halt.Import && (!c.writes || keycmd.OnlyPuts(c.command())) {
-		rule.Halt = topology.Halt{} // the import itself goes on
-	}
 	title := d.titleTo(&rule, b)
 	switch {
 	case title.halted:

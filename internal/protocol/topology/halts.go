@@ -15,8 +15,6 @@ import (
 type Halt struct {
 	At     stamp.Time   `json:"at"`
 	Region stamp.Region `json:"region"`
-	// Import says that they were made in the cluster that a backup came from, after its export.
-	Import bool `json:"import,omitempty"`
 }
 
 // AcceptedThrough returns the time up to which the operator has accepted losses.
@@ -62,16 +60,6 @@ func (m *Map) Resumption(haltedAt, now stamp.Time) HomeChange {
 	return change
 }
 
-// haltForImport halts every key that is not halted already.
-func (h *Homes) haltForImport(at stamp.Time, m *Map) {
-	for _, rule := range h.Rules(m) {
-		if !h.Awaits(rule.Halt.At) && m.Scopes.Applies(rule) {
-			rule.Halt = Halt{At: max(at, h.AcceptedThrough()+1), Region: rule.Region, Import: true}
-			h.put(rule)
-		}
-	}
-}
-
 // Halts tells an operator which keys take no decisions, as far as the table shows.
 func (m *Map) Halts() (halts []string) {
 	const remedy = "take no decisions; once their longest hold has ended, run `waypoint home resume`"
@@ -82,11 +70,7 @@ func (m *Map) Halts() (halts []string) {
 		}
 	}
 	for _, rule := range homes.Rules(m) {
-		switch {
-		case !homes.Awaits(rule.Halt.At):
-		case rule.Halt.Import:
-			halts = append(halts, fmt.Sprintf("after the import of a backup, %s %s", m.DescribeHome(rule), remedy))
-		default:
+		if homes.Awaits(rule.Halt.At) {
 			halts = append(halts, fmt.Sprintf("after a loss in their former scope, %s %s", m.DescribeHome(rule), remedy))
 		}
 	}

@@ -22,8 +22,6 @@ const (
 	VacateRegion HomeVerb = "vacate"
 	// ResumeHomes records Accepted and GivenUp, and vacates the regions that are given up.
 	ResumeHomes HomeVerb = "accept"
-	// HaltForImport counts the import of a backup as a loss of every key's decisions up to At.
-	HaltForImport HomeVerb = "import"
 )
 
 // HomeChange is an operator's request. Making it twice does no more than once.
@@ -32,7 +30,6 @@ type HomeChange struct {
 	Prefix string       `json:"prefix,omitempty"`
 	Region stamp.Region `json:"region,omitempty"`
 
-	At       stamp.Time   `json:"at,omitempty"`
 	Accepted stamp.Time   `json:"accepted,omitempty"`
 	GivenUp  stamp.Vector `json:"given_up,omitzero"`
 }
@@ -78,9 +75,6 @@ func (h *Homes) apply(change HomeChange, set RegionSet, m *Map) error {
 		return h.vacate(change.Region, m)
 	case ResumeHomes:
 		return h.resume(change, m)
-	case HaltForImport:
-		h.haltForImport(change.At, m)
-		return nil
 	}
 	return fmt.Errorf("this release cannot %q a home; use the waypoint that the nodes run", change.Do)
 }

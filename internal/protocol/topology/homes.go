@@ -32,7 +32,7 @@ type Waits struct {
 	// Since has the Epoch at which each region last gave up any of these keys, or zero.
 	// Their home decides none of them until each of the others has released that epoch.
 	Since [stamp.MaxRegions]uint64 `json:"since,omitzero"`
-	// Halt is a loss in the shards of a former scope, or before an import. The former may have lost the receipts of the calls up to FirstID.
+	// Halt is a loss in the shards of a former scope. Those may have lost the receipts of the calls up to FirstID.
 	Halt    Halt       `json:"halt,omitzero"`
 	FirstID stamp.Time `json:"first_id,omitempty"`
 }

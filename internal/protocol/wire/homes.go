@@ -27,20 +27,9 @@ func (c *codec) homes(h *topology.Homes, hasHalts bool) {
 		if hasHalts {
 			c.flags(&rule.Follows)
 			c.time(&rule.FirstID)
-			c.halt(&rule.Halt)
+			c.time(&rule.Halt.At)
+			small(c, &rule.Halt.Region, stamp.MaxRegions)
 			c.require(!rule.Follows || rule.Prefix != "")
 		}
-	}
-}
-
-// halt gives the region of an import's halt as MaxRegions more than it is.
-func (c *codec) halt(h *topology.Halt) {
-	c.time(&h.At)
-	region := h.Region
-	if h.Import {
-		region += stamp.MaxRegions
-	}
-	if small(c, &region, 2*stamp.MaxRegions); c.reading {
-		h.Region, h.Import = region%stamp.MaxRegions, region >= stamp.MaxRegions
 	}
 }

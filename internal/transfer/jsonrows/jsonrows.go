@@ -42,24 +42,17 @@ type line struct {
 var errUnfinished = errors.New(`the input lacks the last line of an export, {"exported": ROWS}, so it has been cut short`)
 
 // Read yields the row of each line that is not blank, and ends at the first error.
-func Read(input io.Reader) iter.Seq2[transfer.Row, error] { return read(input, nil, (*line).row) }
+func Read(input io.Reader) iter.Seq2[transfer.Row, error] { return read(input, false, (*line).row) }
 
 // ReadKeys is Read for lines that need no value. It yields only keys and groups.
-func ReadKeys(input io.Reader) iter.Seq2[transfer.Row, error] { return read(input, nil, (*line).key) }
+func ReadKeys(input io.Reader) iter.Seq2[transfer.Row, error] { return read(input, false, (*line).key) }
 
 // ReadExport is Read for what a Writer wrote. It ends with an error unless that is whole.
 func ReadExport(input io.Reader) iter.Seq2[transfer.Row, error] {
-	return ReadBackup(input, func() error { return nil })
+	return read(input, true, (*line).row)
 }
 
-// ReadBackup is ReadExport, and calls begins at the first line of each export. Files that were written by hand
-// lack that line, and so do those of the releases that made no decisions.
-func ReadBackup(input io.Reader, begins func() error) iter.Seq2[transfer.Row, error] {
-	return read(input, begins, (*line).row)
-}
-
-func read(input io.Reader, begins func() error, rowOf func(*line) (transfer.Row, error)) iter.Seq2[transfer.Row, error] {
-	export := begins != nil
+func read(input io.Reader, export bool, rowOf func(*line) (transfer.Row, error)) iter.Seq2[transfer.Row, error] {
 	return func(yield func(transfer.Row, error) bool) {
 		lines := bufio.NewScanner(textfile.Decode(input))
 		lines.Buffer(make([]byte, 64<<10), maxLineBytes)
@@ -75,9 +68,8 @@ func read(input io.Reader, begins func() error, rowOf func(*line) (transfer.Row,
 			switch {
 			case err != nil:
 			case export && l.BeganMs != nil && rows == 0:
-				if whole, err = false, begins(); err == nil {
-					continue
-				}
+				whole = false
+				continue
 			case export && l.BeganMs != nil:
 				err = errUnfinished
 			case !export || l.Exported == nil:
