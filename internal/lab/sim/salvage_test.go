@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -69,4 +70,24 @@ func outliveSource(w *world, heard bool) {
 			w.shows(w.get(m, orphan.keys[0], newSession()), first.got...)
 		}
 	}
+}
+
+// A newcomer has copied a result that had yet to settle, and its group then loses that with its power.
+func TestAResultThatOneReplicaHasSavedFromALossReachesAll(t *testing.T) {
+	direct(t, Disaster, []int{4, 3}, asItIs, func(w *world) {
+		holders, newcomer := w.machines[:3], w.machines[3]
+		w.runFor(second)
+		mendFar := w.isolateRegion(1)
+		backUp(holders)
+		w.expectReply(holders[0], w.seatDecision("SET", "held", "NX"), "OK")
+		w.edit(0, func(region *topology.Region) { region.Groups[0][0].Next = topology.Claim{Node: newcomer.id, Grant: 2} })
+		newcomer.learn(w.control.current)
+		w.stepUntil("a copy", func() bool { return newcomer.node.Status().Counters.CopiedBytes > 0 })
+		restore(holders)
+		w.destroyed(0, w.groups(0)[0])
+		startAll(holders)
+		mendFar()
+		w.runFor(10 * second)
+		w.expectSeat("held")
+	})
 }

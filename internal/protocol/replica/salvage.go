@@ -167,7 +167,8 @@ func (s *salvaging) news(step *wire.State) *wire.State {
 // commitLost commits again all of part that may have been written since then.
 func (s *salvaging) commitLost(part *wire.State, since stamp.Time) {
 	for _, e := range part.Entries {
-		if mayBeLost(&e.Record, since) && !s.gate.InLiveLog(e) && s.search.firstRepeat(e) {
+		// A result's version is older than its decision, and its record has no stamp until it settles.
+		if (mvcc.Decided(&e.Record) || mayBeLost(&e.Record, since)) && !s.gate.InLiveLog(e) && s.search.firstRepeat(e) {
 			s.group.commitAgain(e)
 		}
 	}
