@@ -597,3 +597,10 @@ No second model has read these.
 - `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay` and `TestAMigrationOverwritesADecidedKeyWithALargeString` were expected failures, and now demand success.
 - `TestACountIncludesTheWritesThatWaitOnDisk` was an expected failure, and now demands the exact count.
 | Three expected failures, in `wire`, `control` and `relay` | They passed whether their bug showed or not. Each now fails if it does not. | Not tried. |
+| `TestACutOffNodeInvitesNoResendOfWhatHasRun` | A repeated lone command must get `ASK`, and the hang-up follows `ASKING`. go-redis's `WATCH` must get `CLUSTERDOWN`. | A hang-up on a lone command could hit a pipeline. |
+| `TestRedisPyPipelinesLeaveANodeAndCountOnce` | It also runs the asyncio client, and reads a counter after a pipeline that failed. | Stricter. |
+- `TestAnExportFromBehindACutHasWhatItsRegionShows` and `TestAnExportReadsTheRegionOfItsNode` export behind a cut, and now give `--partial`. The first also demands a failure without it. `export_is_no_snapshot.py` gave way to `exportsnapshot_test.go`.
+| `TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock`, `TestADecisionThatTheNetworkDelayedLeavesALaterOne` | They must pass, and have more cases. | Their bugs are fixed. |
+| `TestAWriteBelowAnOverruledMessageIsNotLost` | It must pass. The counter has a value first, which the write follows. | Its bug is fixed. An order of the calls explained the old story's outcome: the set, the message's delete, the increment. |
+| Python's `xfail` marks, and the two `todo` tests of Node.js | They fail if their bug does not show. | Stricter. |
+- `TestAHomeThatLeftARegionOfCopiesNamesItsHalt` was an expected failure. It now restores its copies as the oracle's restores do, and also demands a decision after `home resume`.
