@@ -54,3 +54,16 @@ Seed 310002679 of that commit was the oracle's mistake. It took a delayed write 
 - **The guard for late writes, and the search of a changing scope,** looked past the note. A delayed `SET` could so erase a hold that awaited its mend.
 
 A hold that an expired `SET` had replaced came back at a restart. That had been suspected, and a story shows it at 51010681. Nothing is judged again at a start now.
+
+## A delete that was logged twice
+
+A tombstone has the time at which that copy was logged, and a later copy was not overruled. A model that checked a record of clients so had holds granted twice, in two ways.
+
+- **A node hedged a `DEL`**, and the later copy reached the home first: 5 in 3,594 holds, beside a node that stuttered. A delete is now overruled if any of its copies is, in whatever order they come. No view shows the later copy before the earlier has arrived.
+- **An atomic delete was applied late**, with no fault: 7 to 14 in a few thousand. A decision in the home had met its mark, and logged the delete then. It now takes the time of its first mark, unless that was in the home.
+
+`TestADeleteIsOverruledInWhateverOrderItsCopiesCome` and `TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem` show them.
+
+## A note that outlived its mend
+
+If the key's last record was a tombstone that had moved to disk, the note stayed for 30 s, and the home read the disk for it in every tick. Seed 312013687 of 51010681, with scopes and decisions, showed that as memory which was not given back. Tending now looks on disk. `TestACrossingEndsThoughItsMendHasMovedToDisk` shows it.

@@ -221,3 +221,24 @@ func TestDecisionsTakeOnAChangeOfTTLOfAShardsFirstFill(t *testing.T) {
 		w.expectSeat("")
 	})
 }
+
+func TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		far, write := w.regions[1], gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
+		w.across(func(home, _ *machine) {
+			acknowledged := false
+			write.Done = func(op *gateway.Op) {
+				acknowledged = op.Err == nil
+				w.cutPipes(2*second, pipesBetween(far[:1], w.machines)...)
+			}
+			far[0].submit(&write)
+			w.stepUntil("the write", func() bool { return acknowledged })
+			w.runFor(ms)
+			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+		})
+		for end := w.now + 3*second; w.now < end; w.runFor(20 * ms) {
+			w.expectReply(w.regions[0][0], w.seatDecision("SET", "again", "NX"), "")
+		}
+		w.expectSeat("held")
+	})
+}

@@ -12,13 +12,18 @@ import (
 
 // coordinate appends e to the replica's own log. Nobody sees it until a peer has it.
 func (s *group) coordinate(e *mvcc.Entry) {
+	if e.Flags&mvcc.Dead != 0 {
+		e.Expires = max(e.Expires, s.env.Now)
+	}
+	s.coordinateDated(e)
+}
+
+// coordinateDated is coordinate, but leaves a tombstone the time that it has.
+func (s *group) coordinateDated(e *mvcc.Entry) {
 	own := s.own()
 	e.From = max(s.env.Now, s.closed+1, s.journal.lastFrom+1, e.Deps.Max()+1, s.journal.journalEnd()+1)
 	e.Seq, e.Origin, e.Coordinator = own.last+1, s.home, uint8(s.id.Replica+1)
 	s.journal.stampAbove(e.From)
-	if e.Flags&mvcc.Dead != 0 {
-		e.Expires = max(e.Expires, s.env.Now)
-	}
 	own.put(e)
 	if decider.IsReceipts(e.Key) {
 		s.acks.lastOfMessage = e.Seq

@@ -50,6 +50,23 @@ func (s *writes) deletesAhead(req *wire.Request) bool {
 	return version.Time > s.env.Present() && !s.decisions.isHomeOf(req.Keys[0])
 }
 
+// markedAt returns when an atomic write's delete counts as logged, or zero if that is now. It may be applied long after
+// its acknowledgement, and by any region, so it goes by its first mark. A decision has seen those of its own region.
+func (s *writes) markedAt(req *wire.Request, e *mvcc.Entry) stamp.Time {
+	if req.Write.Step != wire.ApplyStep || mvcc.KindOf(&e.Record) != mvcc.Delete {
+		return 0
+	}
+	home := s.env.Scopes.HomeOf(e.Key, s.env.Map).Region
+	if home == s.home && s.crossings.Latest() == 0 { // no result is to overrule it
+		return 0
+	}
+	at, region := s.store.FirstMarked(e.Hash, e.Key, e.Version)
+	if region == home {
+		return 0
+	}
+	return at
+}
+
 // mayLackResults reports whether the group is known to decide, or the replica would not have heard of that.
 // Other shards are spared the wait, which in an overload would fall on every write.
 func (s *writes) mayLackResults() bool {

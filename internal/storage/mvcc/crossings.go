@@ -73,13 +73,24 @@ func (k *KeptResult) meet(r *Record) {
 	switch h := historyOf(r); {
 	case r.Flags&Filled != 0 || h.ofMessage:
 		k.giveWayTo(h.ordinary)
-	case k.overrules(r):
+	case k.overrules(r), r.Flags == Dead && r.Version.Less(k.Highest):
 		// The deletes that it has replaced fit in ahead of it.
 		if k.giveWayTo(h.valued); k.Highest.Less(r.Version) {
 			k.Highest = r.Version
 		}
 	default:
 		k.giveWayTo(r.Version)
+	}
+}
+
+// meetAll takes first the deletes that it overrules, since a later copy of one would pass for a later delete.
+func (k *KeptResult) meetAll(held []*Entry) {
+	for _, first := range [...]bool{true, false} {
+		for _, e := range held {
+			if Overrules(&k.Record, &e.Record) == first {
+				k.meet(&e.Record)
+			}
+		}
 	}
 }
 
@@ -135,6 +146,9 @@ func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry,
 			c.mended = max(c.mended, r.Version.Time)
 		}
 		x = c.noteResult(s, x, hash, key, r, e)
+	case x != nil && x.last().Limit == r.Version && r.Flags == Dead && Overrules(&x.last().Record, r):
+		c.rejudge(s, x, r)
+		isNew = true
 	case x != nil:
 		if x.meet(r); !x.last().overrules(r) {
 			wait = x.Wait
@@ -154,6 +168,21 @@ func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry,
 			c.tell(x, k)
 		}
 	}
+}
+
+// rejudge is for a delete that is overruled, though a later copy of it came first and was given way to.
+func (c *Crossings) rejudge(s *Store, x *crossing, r *Record) {
+	last := x.last().Entry
+	s.RecallAbsent(last.Hash, last.Key)
+	s.unspill(last.Hash, &Everything, r.Version)
+	held := append(s.allOf(last.Hash, last.Key, nil), &Entry{Record: *r})
+	for i := range x.results {
+		if k := &x.results[i]; k.Limit == r.Version {
+			k.Limit = stamp.Version{}
+			k.meetAll(held)
+		}
+	}
+	c.tell(x, KeptResult{Entry: &Entry{Key: last.Key}}) // so that a replay drops the old limits
 }
 
 func (c *Crossings) setWait(x *crossing, wait Wait) {
@@ -182,9 +211,7 @@ func (c *Crossings) noteResult(s *Store, x *crossing, hash uint64, key []byte, r
 			_, topEntry = s.Find(hash, key, &Everything)
 		}
 		held := s.allOf(hash, key, topEntry)
-		for _, other := range held {
-			kept.meet(&other.Record)
-		}
+		kept.meetAll(held)
 		if x == nil && !slices.ContainsFunc(held, func(other *Entry) bool { return kept.overrules(&other.Record) }) {
 			return nil
 		} else if x == nil {
@@ -225,9 +252,7 @@ func (c *Crossings) begin(key []byte, results, held []*Entry) *crossing {
 		if e.Key == nil {
 			kept.Entry = entryOf(key, &e.Record, nil)
 		}
-		for _, other := range held {
-			kept.meet(&other.Record)
-		}
+		kept.meetAll(held)
 		x.results = append(x.results, kept)
 	}
 	if c.byKey == nil {
@@ -339,6 +364,9 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 		c.turns = c.turns[1:]
 		x := c.byKey[name]
 		last := x.last()
+		if x.Until != 0 { // what ends it may be a tombstone on disk
+			s.RecallAbsent(last.Hash, last.Key)
+		}
 		shown, _ := s.FindInMemory(last.Hash, last.Key, &settled)
 		top, _ := s.FindInMemory(last.Hash, last.Key, &Everything)
 		// A key with no record may have the write's tombstone on disk.

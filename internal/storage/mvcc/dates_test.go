@@ -1,9 +1,12 @@
 package mvcc
 
 import (
+	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
@@ -50,5 +53,55 @@ func TestAViewShowsAResultWhoseLaterCopyCameFirst(t *testing.T) {
 		if got, _ := (Ruled{s, c}).Find(e.Hash, e.Key, &View{At: stamp.Vector{at}}); Decided(&got) != want {
 			t.Errorf("the view at %d shows %+v", at, got)
 		}
+	}
+}
+
+func TestADeleteIsOverruledInWhateverOrderItsCopiesCome(t *testing.T) {
+	at := func(n stamp.Time) stamp.Version { return stamp.Version{Time: longAgo + n} }
+	result := Record{Version: at(0), Type: table.List}
+	SetDates(&result, Dates{Made: at(5), Created: at(5)})
+	del := func(version, logged stamp.Time) *Entry {
+		return stamped(1, longAgo+logged, Record{Version: at(version), Flags: Dead, Expires: longAgo + logged})
+	}
+	for seed := range uint64(200) {
+		entries := []*Entry{stamped(0, longAgo+5, result), del(1, 1), del(1, 7), del(2, 2), del(2, 8)}
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(entries), reflect.Swapper(entries))
+		s, c, replayed := New(slab.NewOnHeap()), new(Crossings), new(Crossings)
+		c.Changed = func(change *CrossingChange) { replayed.Redo(s, change) }
+		for _, e := range entries {
+			c.Note(s, e.Hash, e.Key, &e.Record, e, Wait{})
+			s.Add(e)
+		}
+		for _, notes := range []*Crossings{c, replayed} {
+			if got, _ := (Ruled{s, notes}).Find(entries[0].Hash, entries[0].Key, &Everything); !Decided(&got) {
+				t.Fatalf("the delete wins with seed %d", seed)
+			}
+		}
+	}
+}
+
+func TestACrossingEndsThoughItsMendHasMovedToDisk(t *testing.T) {
+	at := func(n stamp.Time) stamp.Version { return stamp.Version{Time: longAgo + n} }
+	result, message := Record{Version: at(0), Type: table.DecidedString, Flags: Dead}, Record{Version: at(1)}
+	SetDates(&result, Dates{Made: at(5)})
+	MarkOfMessage(&message)
+	mend := result
+	mend.Version = at(1).Plus(firstDecidedStep)
+	s, c := New(slab.NewOnHeap()), new(Crossings)
+	for i, r := range []Record{result, message, mend} {
+		e := stamped(0, longAgo+6+stamp.Time(i), r)
+		c.Note(s, e.Hash, e.Key, &e.Record, e, Wait{})
+		s.Add(e)
+	}
+	s.Horizon[0], s.Limits.Expired = longAgo+stamp.Second, longAgo+stamp.Second
+	s.Settle(3)
+	if NewReclaimer(scratch.InMemory(), false).Reclaim([]*Store{s}, Goal{}); !c.Any() || s.ArchivedBytes() == 0 {
+		t.Fatal("there is no crossing, or the tombstone is in memory")
+	}
+	for range 2 {
+		c.Tend(s, 1, func(_ *Entry, wait *Wait, _ bool) bool { wait.Until = stamp.Never; return true })
+	}
+	if c.Any() {
+		t.Error("the crossing stays")
 	}
 }

@@ -81,9 +81,7 @@ func (c *Crossings) Adopt(s *Store, change *CrossingChange) {
 		later := slices.DeleteFunc(resultsAround(held, change.Version), func(e *Entry) bool { return !change.Version.Less(e.Version) })
 		x = c.begin(key, later, slices.Clone(held))
 	}
-	for _, other := range held {
-		change.meet(&other.Record)
-	}
+	change.meetAll(held)
 	x.add(change.KeptResult, &s.Horizon)
 	c.setWait(x, Wait{Since: max(x.Since, change.Since), Stable: change.Stable})
 	for _, k := range x.results {
