@@ -56,7 +56,7 @@ Six first tries were wrong:
 
 - A `SET` that a replica logged in time, and that commits after a cut, replaces the decisions that missed it. So does a `DEL` of a value that was there. Overruling it would lose it if its client had sent it again, since every copy has the same version. Withdrawing the entry needs the word of both peers, and was not built.
 - An overruled write still wins if an ordinary write lies between it and the result.
-- A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too, but the result has read neither. Seed 53400714 of 8a331805 shows it. [That is fixed](late-and-early-writes-beside-decisions.md#a-write-below-an-overruled-message).
+- A write whose version is below an overruled one's, and that reaches the home after the mend, is lost. It would have lost to that write too, but the result has read neither. Seed 53400714 of 8a331805 shows it. [A fix failed](late-and-early-writes-beside-decisions.md#a-write-below-an-overruled-message).
 - A decision that the network had delayed ran over later decisions. [That is fixed](late-and-early-writes-beside-decisions.md).
 - A delete whose ID leads the clock is not overruled, and erases a later hold. Overruling it was built. But the mend then lay above the holder's own later writes, and an independent model lost 8 of 50 releases and all 50 messages that way. That is worse, so it was taken out. [It now waits](late-and-early-writes-beside-decisions.md).
 - A home that restarts while it mends a backlog can forget some of it, since its notes come only from its logs. An independent model lost about half of 20,000 holds that way on nodes of 64 MiB, and none with 256 MiB. [That is fixed](crossings-that-were-forgotten.md).

@@ -34,12 +34,8 @@ If the overruled write is a delete from before the value's creation, nothing is 
 | --- | --- |
 | Mend only when no lower write can arrive | That is 60 s, in which the shard's reads take the node's lock. The late write would then let the message erase those decisions. |
 | Refuse the write | A third region may have acknowledged it already. |
-| **The home makes the write again** | |
+| The home makes the write again | It brought back writes that had been replaced; see below. |
 
-Only the last was built. A result that was written above a message says how far it has read. An ordinary write between that and its version now counts as any other that the result missed: it is asked for again if it is late, and otherwise replaces the result.
+**Tried:** the last. A result that was written above a message said how far it had read, and the home made a lower write again as a new result. That cured both seeds and the story, and 12,000 schedules showed no wrong answer. But an independent model then had a `SET` come back for good after its own session had deleted or replaced it, or lose its TTL, for 21 to 40 of 40 keys and with no fault. The write had been given a version above writes that followed it. Putting that right needs every write between the two versions, which a key's record does not keep. It was taken out.
 
-**Cost.** Such a result has 16 more bytes, as have those that follow it for a minute.
-
-**Tests.** `TestAWriteBelowAnOverruledMessageIsNotLost` and its neighbour.
-
-**What is left.** The home's note of that write is only in its replicas' memory, as is that of a change of TTL. If all three stop in the moment before the next batch, or the write reaches them only by a copy, it loses as it would have to the message. So does a hint.
+`TestAWriteBelowAnOverruledMessageIsNotLost` is expected to fail.

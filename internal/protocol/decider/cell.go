@@ -2,7 +2,6 @@ package decider
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -63,7 +62,6 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	}
 	c := &cell{key: bytes.Clone(key), past: found.Past, now: found.Now, marked: len(marks) > 0}
 	c.version = mvcc.VersionAfter(&base, max(d.lift(&base, marks, b), lostAt+1))
-	lifted, overMessage := c.version.Time > base.Version.Time, undone != nil && (base.Flags&mvcc.Filled != 0 || mvcc.OfMessage(&base))
 	if undone != nil && undone.Version.Time <= lostAt {
 		undone = nil
 	} else if undone != nil {
@@ -83,12 +81,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	if !c.state.Found {
 		c.dates.Source, c.dates.Created = stamp.Version{}, stamp.Version{}
 	}
-	if lifted { // above every write that can still arrive
-		c.dates.Unread = stamp.Version{}
-	} else if undone != nil && overMessage {
-		c.dates.Unread = cmp.Or(c.dates.Unread, undone.Version)
-	}
-	if d.rewriteCell(c, &base, b, lostAt) || d.retimeCell(c, &base, b) || undone != nil {
+	if d.retimeCell(c, &base, b) || undone != nil {
 		c.changed = true
 		b.addResult(c)
 		b.Past.Merge(&c.past)

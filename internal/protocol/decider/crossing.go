@@ -21,7 +21,6 @@ import (
 type crossing struct {
 	// retiming is the latest change of the TTL of a result's source.
 	retiming retiming
-	write    missedWrite
 	// dueAt is when it was first found that a batch could mend it, or zero.
 	dueAt stamp.Time
 }
@@ -100,16 +99,14 @@ func (d *Decider) tendCrossings() (due bool) {
 func (d *Decider) judgeCrossing(key []byte, x *crossing) (ready, pending bool) {
 	top := d.Replica.Highest(key)
 	retimes := x.retiming.missedBy(&top) && mvcc.Live(&top, d.Replica.Clock())
-	rewrites := x.write.missedBy(&top) || x.write.Version.Time != 0 && d.Env.Mono-x.write.notedAt < answerWithin
 	found := d.Replica.Read(key)
 	if found == nil {
 		return false, true
 	}
 	shown := &found.Record
 	ready = found.Overruling != nil && found.Overruling.Version.Time > d.LostAt() ||
-		x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past) ||
-		x.write.missedBy(shown) && d.Replica.Arrived(&x.write.past)
-	return ready, retimes || rewrites
+		x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
+	return ready, retimes
 }
 
 // mendCrossings gives the batch a result for each that is due, as far as it has room.

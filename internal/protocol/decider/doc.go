@@ -33,7 +33,7 @@
 //	what it needs of its replica     replica
 //	claim, propose and publish       decider, turn
 //	one batch                        batch, cell, watch, result
-//	a result among other writes      place, crossing, missed
+//	a result among other writes      place, crossing
 //	calls and their answers          call, answers
 //	finding a receipt                index
 //	long replies in receipts         replies

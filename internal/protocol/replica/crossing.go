@@ -29,26 +29,10 @@ func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
 	if mvcc.OfMessage(r) {
 		s.recallResult(hash, key)
 	}
-	if s.phase == wire.Active && e != nil && s.crossings.MayCover(r.Version) && mvcc.IsOrdinary(r) {
-		s.noteMissed(hash, key, e)
-	}
 	s.crossings.Note(s.store, hash, key, r, e, mvcc.Wait{Since: s.env.Now, Stable: s.settled})
 	if (mvcc.Decided(r) || mvcc.KindOf(r) == mvcc.TTLChange) && s.phase == wire.Active && s.isHomeOf(key) {
 		s.noteRetiming(hash, key, r, e)
 	}
-}
-
-// noteMissed tells the decider of an ordinary write that lies below a mend, or below a message that may be getting one.
-func (s *decisions) noteMissed(hash uint64, key []byte, e *mvcc.Entry) {
-	top, _ := s.store.FindInMemory(hash, key, &mvcc.Everything)
-	awaitsMend := e.Version.Less(top.Version) && s.crossings.Has(key) && mvcc.OfMessage(&top)
-	if !awaitsMend && !mvcc.Covers(&top, e.Version) || !s.isHomeOf(key) {
-		return
-	}
-	write, past := e.Record, e.Deps
-	write.Value, write.Packed = s.env.Expanded(write), false
-	past.Raise(e.Origin, e.Safe)
-	s.decider.CrossedByWrite(key, &write, past)
 }
 
 // noteRetiming tells the decider if a record and the key's highest are a result and a change of TTL.

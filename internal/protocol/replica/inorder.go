@@ -101,8 +101,7 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 		key, hash := req.Keys[0], keyspace.Hash(req.Keys[0])
 		s.decisions.recallResult(hash, key)
 		top, _ := s.ruled().Find(hash, key, &mvcc.Everything)
-		undoes := mvcc.Outdates(&top, version) || !req.Write.OfMessage && mvcc.Covers(&top, version)
-		outdated := undoes && req.Write.Resent < mvcc.DateOf(&top).Time
+		outdated := mvcc.Outdates(&top, version) && req.Write.Resent < mvcc.DateOf(&top).Time
 		if outdated && !s.store.Awaits(hash, key, version) { // another copy of a mark may have come in time
 			s.refuse(from, req.ID, wire.Outdated)
 			return

@@ -27,8 +27,6 @@ type Crossings struct {
 	// turns has each key once, in the order in which Tend comes to them.
 	turns  []string
 	latest stamp.Time
-	// mended covers the version of each result with an Unread that was noted.
-	mended stamp.Time
 	// stable is at or below the Stable of each. Passing is that of the ones which Tend has kept in this round, of which left are to come.
 	stable, passing stamp.Time
 	left            int
@@ -111,17 +109,11 @@ func (c *Crossings) Len() int { return len(c.turns) }
 func (c *Crossings) Latest() stamp.Time { return c.latest }
 
 // Cover raises that time, for results that the store has had without a note.
-func (c *Crossings) Cover(t stamp.Time) { c.latest, c.mended = max(c.latest, t), max(c.mended, t) }
-
-// Has reports whether a key has one.
-func (c *Crossings) Has(key []byte) bool { return c.byKey[string(key)] != nil }
-
-// MayCover reports whether a mend may lie above a version that it has missed, or be about to.
-func (c *Crossings) MayCover(version stamp.Version) bool { return version.Time <= c.mended || c.Any() }
+func (c *Crossings) Cover(t stamp.Time) { c.latest = max(c.latest, t) }
 
 // Concern reports whether Note, or a search for a missed change of TTL, could make anything of a record.
 func (c *Crossings) Concern(r *Record) bool {
-	return Decided(r) || c.latest != 0 && (len(r.History) > 0 || c.MayCover(r.Version) || r.Flags == Dead && r.Expires < c.latest)
+	return Decided(r) || c.latest != 0 && (len(r.History) > 0 || c.Any() || r.Flags == Dead && r.Expires < c.latest)
 }
 
 // Stable returns a time that is at or below the Stable of each.
@@ -141,10 +133,7 @@ func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry,
 	isNew := x == nil
 	switch {
 	case Decided(r):
-		dates := DatesOf(r)
-		if c.latest = max(c.latest, dates.Created.Time, 1); dates.Unread != (stamp.Version{}) {
-			c.mended = max(c.mended, r.Version.Time)
-		}
+		c.latest = max(c.latest, DatesOf(r).Created.Time, 1)
 		x = c.noteResult(s, x, hash, key, r, e)
 	case x != nil && x.last().Limit == r.Version && r.Flags == Dead && Overrules(&x.last().Record, r):
 		c.rejudge(s, x, r)

@@ -16,8 +16,6 @@ type Dates struct {
 	Created stamp.Version
 	// Sent is when the latest of the calls that changed it was sent, if that was long before it was made, and otherwise zero.
 	Sent stamp.Version
-	// Unread, unless zero, says that the result was written again above a message's write. It has read no write above this version.
-	Unread stamp.Version
 }
 
 // SetDates gives them to a new result.
@@ -62,23 +60,8 @@ func Outdates(r *Record, version stamp.Version) bool {
 	return r.Version.Less(version) && version.Less(DateOf(r))
 }
 
-// Covers reports whether r is a result that lies above a version only since it was written again, and has missed that write.
-func Covers(r *Record, version stamp.Version) bool {
-	if !Decided(r) || !version.Less(r.Version) {
-		return false
-	}
-	unread := DatesOf(r).Unread
-	return unread != stamp.Version{} && unread.Less(version)
-}
-
-// IsOrdinary reports whether r is a set of a value or a delete, and no message's.
-func IsOrdinary(r *Record) bool {
-	kind := KindOf(r)
-	return (kind == Write || kind == Delete) && !Decided(r) && !OfMessage(r) && !IsHint(r) && !Evicted(r) && r.Version.Time != 0
-}
-
-func (d *Dates) fields() [6]*stamp.Version {
-	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created, &d.Sent, &d.Unread}
+func (d *Dates) fields() [5]*stamp.Version {
+	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created, &d.Sent}
 }
 
 // Stored dates are an itemDates, a byte with a bit for each that is not zero, and then those.

@@ -93,7 +93,7 @@ func TestACrossingEndsThoughItsMendHasMovedToDisk(t *testing.T) {
 		c.Note(s, e.Hash, e.Key, &e.Record, e, Wait{})
 		s.Add(e)
 	}
-	s.Horizon[0], s.Limits.Expired = longAgo+stamp.Second, longAgo+stamp.Second
+	s.Horizon[0], s.Limits.Expired = longAgo+20*stamp.Second, longAgo+20*stamp.Second
 	s.Settle(3)
 	if NewReclaimer(scratch.InMemory(), false).Reclaim([]*Store{s}, Goal{}); !c.Any() || s.ArchivedBytes() == 0 {
 		t.Fatal("there is no crossing, or the tombstone is in memory")
