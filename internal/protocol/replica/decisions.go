@@ -35,8 +35,6 @@ func (s *decisions) take(from topology.NodeID, req *wire.Request) {
 	switch {
 	case !s.neighbours.Serving(), s.gate.MayPredateLoss(req, 0): // a result's version may be of any age
 		s.refuse(from, req.ID, wire.Elsewhere)
-	case s.store.Crowded(req.Keys[0]):
-		s.refuse(from, req.ID, wire.Crowded)
 	default:
 		s.env.NoteDependent(req)
 		s.env.InFlight += int64(len(req.Write.Record.Value))

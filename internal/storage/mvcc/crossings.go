@@ -297,7 +297,7 @@ func (s *Store) allOf(hash uint64, key []byte, top *Entry) (held []*Entry) {
 	if settled, found := s.settled.Get(hash, key); found {
 		held = append(held, &Entry{Record: settled})
 	}
-	for _, list := range s.chains.get(hash).lists() {
+	for _, list := range s.chains.of(hash, key).lists() {
 		for _, l := range list.links {
 			if bytes.Equal(l.entry.Key, key) {
 				held = append(held, l.entry)
