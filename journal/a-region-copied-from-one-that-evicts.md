@@ -10,7 +10,9 @@
 
 **A region that is silent.** If the region that kept the values was cut off just then, the founder still took the evicting one's misses: 175 of 300 values arrived. An empty group on nodes that do not evict now waits for every silent region, if all that answer evict. Status says that it awaits nodes, and retiring the silent region ends the wait.
 
-**What stays.** A replica that catches up from one that evicts has its misses. So has a group that is founded with a disk of its own, or while no other region answers.
+**No region that answers.** A new region that heard nobody started empty, and caught up from the first to answer. The simulator showed 175 of 300 values again. It now waits if two or more regions are silent (`TestANewRegionThatHearsNoOtherWaitsForOneThatKeepsEveryValue`). The price is that a region which is added behind a cut serves only once that heals, even where nothing evicts. A recovered region does not wait, since its operator has asked it to serve. With nobody to ask, it records a loss that hides the older values anyway.
+
+**What stays.** A replica that catches up from one that evicts has its misses. So has a group that is founded with a disk of its own.
 
 **Tests.** `sim/evictingsource_test.go`.
 

@@ -84,3 +84,18 @@ func TestANewRegionWaitsForASilentOneIfAllWhoAnswerEvict(t *testing.T) {
 		w.expectLargeValues(w.regions[2])
 	})
 }
+
+// The evicting region is the first to be heard from.
+func TestANewRegionThatHearsNoOtherWaitsForOneThatKeepsEveryValue(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, func(p *plan) { p.lateRegion, p.length = true, 1e6*hour }, func(w *world) {
+		w.overfillFirstRegion()
+		w.length = second
+		mendFirst, mendSecond := w.cutBetween(w.regions[0], w.regions[2]), w.cutBetween(w.regions[1], w.regions[2])
+		w.addRegion(2)
+		w.runFor(5 * second)
+		mendFirst()
+		w.runFor(5 * second)
+		mendSecond()
+		w.expectLargeValues(w.regions[2])
+	})
+}
