@@ -39,6 +39,8 @@ type Decider struct {
 	mending   bool
 	// asked says that a call has come.
 	asked bool
+	// noticed is the last halt that it has given notice of.
+	noticed stamp.Time
 
 	// These are used again for each batch and call.
 	reflected stamp.Vector
@@ -142,6 +144,7 @@ func (d *Decider) Tick() {
 		d.endTurn()
 	}
 	last := d.follow()
+	d.giveNotice(&last.Succession)
 	stands := d.turn.stage == leading || d.Env.Mono-d.seenAt > finishAfter
 	d.owing = stands && (last.Open || d.owesRelease(&last.Succession))
 }

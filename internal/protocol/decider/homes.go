@@ -78,6 +78,22 @@ func (d *Decider) owesRelease(last *wire.Succession) bool {
 	return homes.Owed(d.Regions, d.home) > released
 }
 
+// giveNotice tells the heirs if a halt keeps their release back. They hear of losses anyway, but not of a start from copies.
+func (d *Decider) giveNotice(last *wire.Succession) {
+	at := d.Replica.RestoredAt()
+	if at == d.noticed || !d.homes().Awaits(at) || d.homes().Owed(d.Regions, d.home) <= last.Released || d.noticeOf(d.home) >= at {
+		return
+	}
+	d.noticed = at
+	record := mvcc.Record{Version: stamp.Version{Time: d.Replica.Clock()}}
+	d.log(reservedKey(noticeClass, d.home), record, &wire.Proposal{Succession: wire.Succession{LostAt: at}}, stamp.Vector{})
+}
+
+// noticeOf returns the time of the last halt that region r has given notice of, or zero.
+func (d *Decider) noticeOf(r stamp.Region) stamp.Time {
+	return wire.ProposalHead(d.Replica.Highest(reservedKey(noticeClass, r)).Value).LostAt
+}
+
 // release logs that of the batch which is being published, or else leaves it to the next.
 //
 // It depends on the batch's proposal, and so on all earlier results and receipts. Its place in the log would
@@ -155,7 +171,7 @@ func (d *Decider) awaitsRelease(rule *topology.Home) bool {
 
 // haltOf returns the loss that region r's part of the shard is known to wait on, or zero.
 func (d *Decider) haltOf(r stamp.Region) topology.Halt {
-	lostAt := d.Replica.LostIn(r)
+	lostAt := max(d.Replica.LostIn(r), d.noticeOf(r))
 	switch homes := d.homes(); {
 	case r == d.home && d.Halted():
 		return topology.Halt{At: d.LostAt(), Region: r}

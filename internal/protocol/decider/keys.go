@@ -20,6 +20,8 @@ const (
 	receiptsClass = 'r'
 	// The release says that the region decides no more of the keys that it had given up by some epoch.
 	releaseClass = 'x'
+	// The notice says why a release has not come: it has the time of the loss that has halted the region.
+	noticeClass = 'h'
 )
 
 func reservedKey(class byte, r stamp.Region) []byte {
