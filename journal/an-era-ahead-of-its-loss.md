@@ -18,6 +18,8 @@
 
 **A bug of the first fix**, found by an independent model testing it. A group that was recovered empty lacks all of a region that was retired long before, so it refused every new session until the operator accepted that loss too. It has nothing from before its own loss to drop, and now serves. `TestOnlyAGroupThatHasValuesToDropExpectsARetiredRegionsLoss` shows that.
 
-**Not covered.** By reading, a replica that is cut off from both its peers may serve for a second without having had the bar. And a restore's loss that hides values only later, when a dependent turns up, gives no such warning.
+**A replica that was cut off from both its peers** served for a second without having had the bar. A model suspected that from reading, and the simulator showed it in 9 of 10 timings within the second before the loss. A read now waits until its replica has a peer's report from after its era began. That is the first option above, but for the replica's own region alone, so no cut between regions stops it. It costs one comparison for each read, and one local trip just after a loss.
+
+**Not covered.** By reading, a restore's loss that hides values only later, when a dependent turns up, gives no such warning.
 
 **Tests.** `sim/unheardloss_test.go`.

@@ -52,6 +52,26 @@ func TestASessionThatBeginsDuringARecoveryGetsItsValueOrLost(t *testing.T) {
 	})
 }
 
+// The replica misses the bar, and then hears of the era from the nodes of the other group.
+func TestASessionThatBeginsAtAReplicaWhichIsCutOffDuringARecoveryGetsItsValueOrLost(t *testing.T) {
+	direct(t, Disaster, []int{6, 3}, func(p *plan) { p.shards = 4 }, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		w.writeAll(east[0])
+		w.runFor(second)
+		east[5].stop(ms)
+		w.wipe(west)
+		w.giveUp(1, w.groups(1)[0], west)
+		startAll(west)
+		w.runFor(5900 * ms) // the founders are about to give up on the node that is down
+		mend := w.cutBetween(east[:1], slices.Concat(east[1:3], west))
+		reads := slices.DeleteFunc(w.beginSessions(east[:1], 800*ms), func(c *call) bool { return c.keys[0] > 1 })
+		mend()
+		w.runFor(5 * second)
+		w.expectLossFor(reads)
+		east[5].start()
+	})
+}
+
 // Both later groups lack the region's last writes, and one hears late that the operator has accepted that.
 func TestASessionThatBeginsAsALossIsAcceptedGetsItsValueOrLost(t *testing.T) {
 	direct(t, Chaos, []int{9, 3}, func(p *plan) { retiring(p); p.shards = 3 }, func(w *world) {

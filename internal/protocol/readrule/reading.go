@@ -80,6 +80,9 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 	if req.Verb == wire.Read && st.holdsOwn(req) {
 		rd.Need[st.Home] = req.Read.Own.Before
 	}
+	if req.Era > st.Watermark[st.Home] {
+		rd.Need.Raise(st.Home, st.toHearOf(req.Era))
+	}
 	if !st.Watermark.Covers(&rd.Need) {
 		return Wait
 	}
