@@ -3,35 +3,10 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Open bugs of restarts, restores and syncs; see open_test.go.
-
-// The poll's answer is the last thing to cross, ahead of the write that it tells of.
-func TestASessionThatSyncedJustBeforeACutIsServedAtHome(t *testing.T) {
-	expectFailure(t, "a session is refused everywhere", "stranded", Chaos, []int{3, 3}, asItIs, func(w *world) {
-		m := w.regions[0][0]
-		w.runFor(second)
-		for _, far := range w.regions[1] {
-			w.load(far, 10, 200)
-		}
-		for range 20 {
-			w.runFor(w.between(second, second+10*ms))
-			var mend func()
-			sync := w.syncAll(m, newSession())
-			sync.then = func(*call) { mend = w.isolateRegion(1) }
-			w.send(sync, 0)
-			w.stepUntil("its answer", func() bool { return mend != nil })
-			w.runFor(500 * ms)
-			if err := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, m, sync.session, nil)).op.Err; err != nil {
-				w.failf("stranded: %v", err)
-			}
-			mend()
-		}
-	})
-}
 
 // Every byte that a node can read is as after a reboot at the moment of the snapshot.
 func TestDecisionsHaltOnceWholeVolumesArePutBackUnsaid(t *testing.T) {

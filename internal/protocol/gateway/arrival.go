@@ -15,8 +15,47 @@ import (
 // session that has moved is served only once its past has arrived. Until then it can go
 // back.
 //
-// A read waits for that at its replica; see requestFor. A write waits until every shard has its
-// past, as replica/arrival.go explains.
+// A write waits until every shard has its past, as replica/arrival.go explains. So does a session's
+// first read in the region, but only for a part of its time unless a cut seems to have begun. Other
+// reads wait only at their replicas; see requestFor.
+
+// floorWait is that part. A stream that has stopped is Late by then, unless its link is unsteady.
+const floorWait = 40 * ms
+
+func (c *get) admit(g *Gateway) (final bool, err error) {
+	op := c.Op
+	if _, held := errors.AsType[notArrivedError](op.heldFor); held {
+		op.TokenWait = g.env.Mono - op.since - op.Waited
+	}
+	past, arrives := g.pastOfNewcomer(&op.Token)
+	if !arrives || op.Plain || g.env.Tuning.Has(nodeview.OverlookCuts) {
+		return false, nil
+	}
+	hearing, _ := g.hearingOf(&past, g.env.Floor())
+	early := g.env.Mono < min(op.since, op.deadline-nodeview.ReadWait)+floorWait
+	if hearing == nodeview.Unheard || hearing == nodeview.Heard && !early {
+		return false, nil
+	}
+	r, _ := g.env.Awaits(&past, g.local.Horizon)
+	g.awaitFloor(r, past[r])
+	return false, g.notArrived(r)
+}
+
+// pastOfNewcomer returns the times of a session that has yet to call here, for the regions that it has
+// been in, and reports whether the floor is short of them. A floor that is far behind does not count.
+func (g *Gateway) pastOfNewcomer(t *token.Token) (past stamp.Vector, beyond bool) {
+	if t.Visited == 0 || t.Visited&(1<<g.home) != 0 {
+		return past, false
+	}
+	past = t.Past()
+	for r, floor := range g.env.Floor() {
+		if t.Visited&(1<<r) == 0 || past[r] > floor+nodeview.MaxHold {
+			past[r] = 0
+		}
+	}
+	_, beyond = g.env.Awaits(&past, g.local.Horizon)
+	return past, beyond
+}
 
 // awaitArrival is admitWrite's part in that.
 func (g *Gateway) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error) {
@@ -79,7 +118,7 @@ func (g *Gateway) awaitFloor(r stamp.Region, t stamp.Time) {
 	}
 }
 
-// takeArrivals reports whether a write that waits may now begin.
+// takeArrivals reports whether an Op that waits may now begin.
 func (g *Gateway) takeArrivals() (some bool) {
 	for r, t := range &g.awaited {
 		if t != 0 && t <= g.env.Floor()[r] {

@@ -9,7 +9,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// A far call may give its session a time that the scope's other regions have yet to report.
+// A far call or a Sync may give its session a time that this region has yet to receive, or that
+// a scope's other regions have yet to report.
 // If a cut or a death came first, the floor here would stay short of it, and the session could
 // write no key. So the answer waits for the floor. If the region falls silent instead, the call
 // is refused, which leaves the session as it was, and its retry goes to another of the scope's.
@@ -34,18 +35,15 @@ func (g *Gateway) holdsAnswer(op *Op) bool {
 	return true
 }
 
-// answerAwaits returns a region that has answered an Op with a time beyond its held floor.
+// answerAwaits returns a region that has answered an Op with a time beyond its floor.
 // A floor that is further behind than an answer may wait does not count.
 func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
-	past, floor, held := op.Token.Past(), g.env.Floor(), g.env.Hold.Regions
+	past, floor := op.Token.Past(), g.env.Floor()
 	if g.mustAnnounce(op) {
 		return g.env.Awaits(&past, g.local.Horizon)
 	}
-	if op.decides() { // so that this region's reads show what it has been told of
-		held |= 1 << op.decidedIn
-	}
 	for r := range past {
-		if op.answeredIn&held&(1<<r) == 0 || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
+		if op.answeredIn&(1<<r) == 0 || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
 			past[r] = 0
 		}
 	}
@@ -119,7 +117,7 @@ func (g *Gateway) withdrawAnswer(op *Op, silent stamp.Region) {
 	for i := range op.parts {
 		op.parts[i].done = !op.parts[i].isFar()
 	}
-	op.Err = fmt.Errorf("%w region %s, which keeps the key, fell silent as it answered", ErrTryAgain, g.regionName(silent))
+	op.Err = fmt.Errorf("%w region %s fell silent as it answered", ErrTryAgain, g.regionName(silent))
 	if op.MayHaveWritten() {
 		op.Err = fmt.Errorf("%w; the write may have taken effect, so send it again with the same token and ID", op.Err)
 	}

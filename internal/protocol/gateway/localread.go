@@ -57,6 +57,9 @@ func (g *Gateway) ReadLocally(r *LocalRead, stores Stores, req *wire.Request) bo
 	if g.Admit(t) != nil || g.checkStranding(t) != nil {
 		return false
 	}
+	if _, arrives := g.pastOfNewcomer(t); arrives {
+		return false
+	}
 	g.requestFor(t, r.Keys, req)
 	req.Read.ReadsThrough, req.Read.OnlyRows = r.ReadsThrough, r.ReadsThrough && wire.NamesGroup(r.Keys)
 	req.Verb = wire.Read

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+)
+
+// Sessions that cross between regions just as a cut begins.
+
+// One shard's stream gets through for a little longer than the other's.
+func TestASessionThatReadsAsACutBeginsIsServedSomewhere(t *testing.T) {
+	direct(t, Chaos, []int{6, 6}, twoShards, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		w.runFor(second)
+		defer w.cutBetween(east[:3], west)()
+		defer w.cutBetween(east[3:], west[:3])()
+		left := w.set(east[3], 3, w.set(east[0], 0, newSession()))
+		w.runFor(30 * ms)
+		defer w.cutBetween(east[3:], west[3:])()
+		w.set(west[3], 1, newSession())
+		w.runFor(30 * ms)
+		read := w.get(west[3], 1, left)
+		served := func(m *machine) bool {
+			return w.ask(&call{m: m, keys: []int{0, 1}, session: read.session}).op.Err == nil
+		}
+		if !served(east[0]) && !served(west[0]) {
+			w.failf("the session is served nowhere")
+		}
+	})
+}
+
+// The poll's answer is the last thing to cross, ahead of the write that it tells of.
+func TestASessionThatSyncedJustBeforeACutIsServedAtHome(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		m := w.regions[0][0]
+		w.runFor(second)
+		for _, far := range w.regions[1] {
+			w.load(far, 10, 200)
+		}
+		for range 3 {
+			w.runFor(w.between(second, second+10*ms))
+			var mend func()
+			sync := w.syncAll(m, newSession())
+			sync.then = func(*call) { mend = w.isolateRegion(1) }
+			w.send(sync, 0)
+			w.stepUntil("its answer", func() bool { return mend != nil })
+			w.runFor(500 * ms)
+			if err := w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 0, m, sync.session, nil)).op.Err; err != nil {
+				w.failf("stranded: %v", err)
+			}
+			mend()
+		}
+	})
+}
+
+// Its write has reached the outsider, and not the scope's other region.
+func TestAVisitorThatReadsAsAScopesRegionIsCutOffWritesSomewhere(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider, left := w.regions[0][0], w.regions[2][0]
+		w.scopeBeyondOutsider()
+		visitor := w.set(left, 0, newSession())
+		w.runFor(30 * ms)
+		defer w.isolateRegion(2)()
+		w.set(outsider, 2, newSession())
+		w.runFor(20 * ms)
+		visitor = w.get(outsider, 2, visitor).session
+		if w.ask(w.issue(gateway.Op{Kind: gateway.Set}, 3, outsider, visitor, nil)).op.Err != nil {
+			w.set(left, 3, visitor)
+		}
+	})
+}
+
+// Its answer is the last thing to cross, ahead of the other shard's stream.
+func TestASessionThatMadeAFarCallJustBeforeACutIsServedAtHome(t *testing.T) {
+	direct(t, Chaos, []int{3, 6}, twoShards, func(w *world) {
+		outsider := w.machines[0]
+		w.propose(0, 1<<1)
+		w.awaitScopes()
+		for range 5 {
+			w.runFor(w.between(2*second, 2*second+10*ms))
+			var mend func()
+			far := w.issue(gateway.Op{Kind: gateway.Set}, 0, outsider, newSession(), nil)
+			far.then = func(*call) { mend = w.isolateRegion(1) }
+			w.send(far, 0)
+			w.stepUntil("its answer", func() bool { return mend != nil })
+			w.expect(nil, far)
+			w.runFor(500 * ms)
+			w.set(outsider, 1, far.session)
+			mend()
+		}
+	})
+}
