@@ -91,3 +91,31 @@ func TestASessionThatMadeAFarCallJustBeforeACutIsServedAtHome(t *testing.T) {
 		}
 	})
 }
+
+// The scope's other region wrote it, and the outsider has yet to hear that the one which answers has it.
+func TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		w.scopeBeyondOutsider()
+		for range 5 {
+			w.runFor(w.between(2*second, 2*second+10*ms))
+			w.set(w.regions[1][0], 0, newSession())
+			wrote := w.lastWrite()
+			var mend func()
+			var reader session
+			for mend == nil {
+				read := &call{m: outsider, keys: []int{0}, session: newSession()}
+				read.then = func(*call) {
+					if mend == nil && read.op.Err == nil && read.got[0] == wrote {
+						mend, reader = w.isolateRegion(0), read.session
+					}
+				}
+				w.send(read, 0)
+				w.runFor(ms)
+			}
+			w.runFor(500 * ms)
+			w.set(outsider, 2, reader)
+			mend()
+		}
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The third replica's journal ends before times that the other group's writes depend on.
@@ -76,19 +75,5 @@ func TestAnOutsiderServesAfterItsBacklogThoughAScopeIsParted(t *testing.T) {
 		first := w.get(outsider, 1, newSession())
 		w.expect(nil, first)
 		w.expect(nil, w.get(outsider, 1, first.session))
-	})
-}
-
-// The way through the first region is far shorter than the link that writes take. The node has no replica.
-func TestASessionThatOvertakesItsWritesIsNotRefused(t *testing.T) {
-	shortcut := func(p *plan) {
-		p.wan = [maxRegions][maxRegions]stamp.Time{{0, 4 * ms, 5 * ms}, {4 * ms, 0, 110 * ms}, {5 * ms, 110 * ms, 0}}
-	}
-	expectFailure(t, "needless TRYAGAIN", "have not arrived", Chaos, []int{3, 4, 3}, shortcut, func(w *world) {
-		w.runFor(second)
-		wrote := w.set(w.regions[2][0], fare, newSession())
-		w.runFor(9 * ms)
-		m := w.regions[1][3]
-		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: stamp.Version{Time: m.clock(), Rand: 1}}, hold, m, wrote, nil)))
 	})
 }

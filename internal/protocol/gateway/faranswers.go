@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
@@ -35,15 +36,15 @@ func (g *Gateway) holdsAnswer(op *Op) bool {
 	return true
 }
 
-// answerAwaits returns a region that has answered an Op with a time beyond its floor.
-// A floor that is further behind than an answer may wait does not count.
+// answerAwaits returns a region for which an Op's answer has a time beyond the floor. A floor
+// does not count if it is further behind than an answer may wait, or has long stood still.
 func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
 	past, floor := op.Token.Past(), g.env.Floor()
 	if g.mustAnnounce(op) {
 		return g.env.Awaits(&past, g.local.Horizon)
 	}
 	for r := range past {
-		if op.answeredIn&(1<<r) == 0 || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
+		if floor[r] < g.env.Now-nodeview.StaleAfter || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
 			past[r] = 0
 		}
 	}
@@ -53,7 +54,9 @@ func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
 func (g *Gateway) releaseAnswers() {
 	g.far.answers = slices.DeleteFunc(g.far.answers, func(a farAnswer) bool {
 		switch r, awaits := g.answerAwaits(a.op); {
-		case awaits && g.unheard&(1<<r) != 0:
+		case awaits && g.unheard&a.op.answeredIn != 0:
+			g.withdrawAnswer(a.op, stamp.Region(bits.TrailingZeros8(g.unheard&a.op.answeredIn)))
+		case awaits && g.unheard&(1<<r) != 0 && g.mustAnnounce(a.op):
 			g.withdrawAnswer(a.op, r)
 		case awaits && g.env.Mono < a.due:
 			return false
