@@ -119,3 +119,44 @@ func TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionsThatHopAsACutBeginsAreServedSomewhere(t *testing.T) {
+	direct(t, Chaos, []int{6, 6}, twoShards, func(w *world) {
+		w.load(w.regions[0][3], 100, 2*ms)
+		w.load(w.regions[1][3], 100, 2*ms)
+		w.hopUntilCut()
+	})
+}
+
+// hopUntilCut has a session leave the first region each millisecond, and read a new write of the second.
+func (w *world) hopUntilCut() {
+	east, west := w.regions[0][0], w.regions[1][0]
+	w.runFor(w.between(second, second+30*ms))
+	var reads []*call
+	cut := false
+	for range 60 {
+		w.send(w.issue(gateway.Op{Kind: gateway.Set}, 2, west, newSession(), nil), 0)
+		left := w.issue(gateway.Op{Kind: gateway.Set}, 0, east, newSession(), nil)
+		left.then = func(*call) {
+			w.after(w.wan[0][1], func() {
+				if !cut {
+					reads = append(reads, &call{m: west, keys: []int{2}, session: left.session})
+					w.send(reads[len(reads)-1], 0)
+				}
+			})
+		}
+		w.send(left, 0)
+		w.runFor(ms)
+	}
+	cut = true
+	defer w.isolateRegion(1)()
+	w.runFor(400 * ms)
+	for _, read := range reads {
+		served := func(m *machine) bool {
+			return w.ask(&call{m: m, keys: []int{0, 1}, session: read.session}).op.Err == nil
+		}
+		if !served(west) && !served(east) {
+			w.failf("a session is served nowhere")
+		}
+	}
+}

@@ -59,25 +59,26 @@ func TestAPartedScopeServesASessionWithLateTimesOfBothItsRegions(t *testing.T) {
 	})
 }
 
-// The scope never had the retired region.
+// The scope never had the retired region. But the unscoped shard on the same nodes has missed times of it
+// that the session has, and no shard takes a write that may depend on a destroyed one.
 func TestAScopeThatWasDownOutlivesAnOutsidersRetirement(t *testing.T) {
-	expectFailure(t, "needless LOST", "LOST", Chaos, []int{6, 3, 3}, twoShards, func(w *world) {
-		entry, down := w.machines[3], w.machines[:3]
+	expectFailure(t, "needless LOST", "LOST", Chaos, []int{6, 3}, twoShards, func(w *world) {
+		entry, down := w.machines[0], w.machines[3:6]
 		w.runFor(second)
-		w.propose(0, 1<<0|1<<1)
+		w.propose(1, 1<<0)
 		w.awaitScopes()
-		resident := w.set(entry, 0, newSession())
+		resident := w.set(entry, 1, w.set(w.regions[1][0], 0, newSession()))
 		w.runFor(second)
 		stopAll(down)
 		w.runFor(3 * second)
-		w.set(w.regions[2][0], 1, newSession())
+		w.set(w.regions[1][0], 0, newSession())
 		w.runFor(second)
-		resident = w.get(entry, 1, resident).session
+		resident = w.get(entry, 0, resident).session
 		w.stopLastRegion()
 		w.runFor(second)
 		w.outliveLastRegion(nil)
 		startAll(down)
 		w.runFor(sealWithin)
-		w.expect(nil, w.get(entry, 0, resident))
+		w.set(entry, 1, resident)
 	})
 }

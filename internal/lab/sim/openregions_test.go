@@ -18,3 +18,10 @@ func TestASessionLeavesARegionThatHasAGroupDown(t *testing.T) {
 		w.set(w.regions[1][3], 3, w.set(east[3], 1, newSession()))
 	})
 }
+
+// An idle group reports so seldom that neither the floor nor its silence can come within a read's wait.
+func TestASessionThatReadsAsACutBeginsBesideAnIdleGroupIsServedSomewhere(t *testing.T) {
+	expectFailure(t, "a change of region as a cut begins", "served nowhere", Chaos, []int{6, 6}, twoShards, func(w *world) {
+		w.hopUntilCut()
+	})
+}

@@ -20,12 +20,12 @@ import (
 // reads wait only at their replicas; see requestFor.
 
 // floorWait is that part. A stream that has stopped is Late by then, unless its link is unsteady.
-const floorWait = 40 * ms
+const floorWait = 60 * ms
 
 func (c *get) admit(g *Gateway) (final bool, err error) {
 	op := c.Op
 	if _, held := errors.AsType[notArrivedError](op.heldFor); held {
-		op.TokenWait = g.env.Mono - op.since - op.Waited
+		op.floorWaited = g.env.Mono - op.since - op.Waited
 	}
 	past, arrives := g.pastOfNewcomer(&op.Token)
 	if !arrives || op.Plain || g.env.Tuning.Has(nodeview.OverlookCuts) {

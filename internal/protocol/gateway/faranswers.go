@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -23,37 +25,53 @@ import (
 // farAnswer is an Op that has succeeded, and has given up its slot.
 type farAnswer struct {
 	op *Op
-	// due is when it stops waiting for the floor.
-	due stamp.Time
+	// since is when it succeeded, and due when it stops waiting for the floor.
+	since, due stamp.Time
 }
 
 // holdsAnswer reports whether it has kept an Op that has succeeded, to deliver it later.
 func (g *Gateway) holdsAnswer(op *Op) bool {
-	if _, awaits := g.answerAwaits(op); !awaits && !g.announces(op) {
+	if _, awaits := g.answerAwaits(op, 0); !awaits && !g.announces(op) {
 		return false
 	}
-	g.far.answers = append(g.far.answers, farAnswer{op, min(g.env.Mono+nodeview.MaxHold, op.since+FarLimit)})
+	g.far.answers = append(g.far.answers, farAnswer{op, g.env.Mono, min(g.env.Mono+nodeview.MaxHold, op.since+FarLimit)})
 	return true
 }
 
 // answerAwaits returns a region for which an Op's answer has a time beyond the floor. A floor
 // does not count if it is further behind than an answer may wait, or has long stood still.
-func (g *Gateway) answerAwaits(op *Op) (r stamp.Region, awaits bool) {
-	past, floor := op.Token.Past(), g.env.Floor()
+// One that is not held back counts only until the Op has waited as long as a read may, unless a cut seems to have begun.
+func (g *Gateway) answerAwaits(op *Op, waited stamp.Time) (r stamp.Region, awaits bool) {
+	past, floor, counted := op.Token.Past(), g.env.Floor(), g.env.Hold.Regions
 	if g.mustAnnounce(op) {
 		return g.env.Awaits(&past, g.local.Horizon)
 	}
+	if op.decides() { // so that this region's reads show what it has been told of
+		counted |= 1 << op.decidedIn
+	}
+	if op.TokenWait+waited < nodeview.ReadWait-g.env.Tuning.Heartbeat || !g.hearsAll(op.answeredIn) {
+		counted = math.MaxUint8
+	}
 	for r := range past {
-		if floor[r] < g.env.Now-nodeview.StaleAfter || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
+		if counted&(1<<r) == 0 || floor[r] < g.env.Now-nodeview.StaleAfter || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
 			past[r] = 0
 		}
 	}
 	return g.env.Awaits(&past, g.local.Horizon)
 }
 
+func (g *Gateway) hearsAll(regions uint8) bool {
+	for r := range topology.RegionsIn(regions &^ (1 << g.home)) {
+		if g.env.Map.Live(r) && g.listen(r) != nodeview.Heard {
+			return false
+		}
+	}
+	return true
+}
+
 func (g *Gateway) releaseAnswers() {
 	g.far.answers = slices.DeleteFunc(g.far.answers, func(a farAnswer) bool {
-		switch r, awaits := g.answerAwaits(a.op); {
+		switch r, awaits := g.answerAwaits(a.op, g.env.Mono-a.since); {
 		case awaits && g.unheard&a.op.answeredIn != 0:
 			g.withdrawAnswer(a.op, stamp.Region(bits.TrailingZeros8(g.unheard&a.op.answeredIn)))
 		case awaits && g.unheard&(1<<r) != 0 && g.mustAnnounce(a.op):
