@@ -71,27 +71,6 @@ func TestAVisitorThatReadsAsAScopesRegionIsCutOffWritesSomewhere(t *testing.T) {
 	})
 }
 
-// Its answer is the last thing to cross, ahead of the other shard's stream.
-func TestASessionThatMadeAFarCallJustBeforeACutIsServedAtHome(t *testing.T) {
-	direct(t, Chaos, []int{3, 6}, twoShards, func(w *world) {
-		outsider := w.machines[0]
-		w.propose(0, 1<<1)
-		w.awaitScopes()
-		for range 5 {
-			w.runFor(w.between(2*second, 2*second+10*ms))
-			var mend func()
-			far := w.issue(gateway.Op{Kind: gateway.Set}, 0, outsider, newSession(), nil)
-			far.then = func(*call) { mend = w.isolateRegion(1) }
-			w.send(far, 0)
-			w.stepUntil("its answer", func() bool { return mend != nil })
-			w.expect(nil, far)
-			w.runFor(500 * ms)
-			w.set(outsider, 1, far.session)
-			mend()
-		}
-	})
-}
-
 // The scope's other region wrote it, and the outsider has yet to hear that the one which answers has it.
 func TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {

@@ -12,8 +12,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// A far call or a Sync may give its session a time that this region has yet to receive, or that
-// a scope's other regions have yet to report.
+// A Sync may give its session a time that this region has yet to receive, and a far call one that
+// the scope's other regions have yet to report.
 // If a cut or a death came first, the floor here would stay short of it, and the session could
 // write no key. So the answer waits for the floor. If the region falls silent instead, the call
 // is refused, which leaves the session as it was, and its retry goes to another of the scope's.
@@ -40,7 +40,8 @@ func (g *Gateway) holdsAnswer(op *Op) bool {
 
 // answerAwaits returns a region for which an Op's answer has a time beyond the floor. A floor
 // does not count if it is further behind than an answer may wait, or has long stood still.
-// One that is not held back counts only until the Op has waited as long as a read may, unless a cut seems to have begun.
+// One that is not held back counts only for a Sync, and for as long as a read may wait unless a cut seems
+// to have begun. A far call to a near region would take twice as long.
 func (g *Gateway) answerAwaits(op *Op, waited stamp.Time) (r stamp.Region, awaits bool) {
 	past, floor, counted := op.Token.Past(), g.env.Floor(), g.env.Hold.Regions
 	if g.mustAnnounce(op) {
@@ -49,7 +50,7 @@ func (g *Gateway) answerAwaits(op *Op, waited stamp.Time) (r stamp.Region, await
 	if op.decides() { // so that this region's reads show what it has been told of
 		counted |= 1 << op.decidedIn
 	}
-	if op.TokenWait+waited < nodeview.ReadWait-g.env.Tuning.Heartbeat || !g.hearsAll(op.answeredIn) {
+	if op.Kind == Sync && (waited < nodeview.ReadWait || !g.hearsAll(op.answeredIn)) {
 		counted = math.MaxUint8
 	}
 	for r := range past {
