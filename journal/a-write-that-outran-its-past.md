@@ -6,8 +6,10 @@
 
 **Cause.** A write waited over 88 ms for the floor only if its past had reached its node. A node with no replica cannot see that.
 
-**Fix.** It also waits while its region is heard, the floor rises, and the floor is near enough to get there within the write's 500 ms.
+**Fix.** At such a node, a past counts as having come once it is within 72 ms of the regional cut, which trails the streams by up to that much.
 
-**Cost.** Behind a link that lags by under half a second, such a write is now late where it was refused.
+**A wrong guess.** At first any node waited while the floor could get there in time. But a third region's last news keeps the floor rising after a cut, and `TestAWriteIsNotTakenAcrossACut` had a refusal take 102 ms.
+
+**Cost.** As a cut begins, such a node may take a little longer to refuse a write.
 
 **Test.** `TestASessionThatOvertakesItsWritesIsNotRefused` was an expected failure, and passes.
