@@ -6,7 +6,7 @@
 
 **Cause.** A write waited over 88 ms for the floor only if its past had reached its node. A node with no replica cannot see that.
 
-**Fix.** At such a node, a past counts as having come once it is within 72 ms of the regional cut, which trails the streams by up to that much.
+**Fix.** At such a node, a past counts as having come once it is within 120 ms of the regional cut, which trails the streams by up to that much.
 
 **A wrong guess.** At first any node waited while the floor could get there in time. But a third region's last news keeps the floor rising after a cut, and `TestAWriteIsNotTakenAcrossACut` had a refusal take 102 ms.
 

@@ -28,7 +28,8 @@ func (c *get) admit(g *Gateway) (final bool, err error) {
 		op.floorWaited = g.env.Mono - op.since - op.Waited
 	}
 	past, arrives := g.pastOfNewcomer(&op.Token)
-	if !arrives || op.Plain || g.env.Tuning.Has(nodeview.OverlookCuts) {
+	// A call that queues may outlast its deadline, and must not have waited twice for its token.
+	if !arrives || op.Plain || g.Queueing() > 0 || g.env.Tuning.Has(nodeview.OverlookCuts) {
 		return false, nil
 	}
 	hearing, _ := g.hearingOf(&past, g.env.Floor())
@@ -57,6 +58,9 @@ func (g *Gateway) pastOfNewcomer(t *token.Token) (past stamp.Vector, beyond bool
 	return past, beyond
 }
 
+// cutTrails is about the most by which the regional cut is behind the streams.
+const cutTrails = 5 * nodeview.IdleBeat
+
 // awaitArrival is admitWrite's part in that.
 func (g *Gateway) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error) {
 	r, awaits := g.env.Awaits(past, g.local.Horizon)
@@ -84,7 +88,11 @@ func (g *Gateway) awaitArrival(op *Op, past *stamp.Vector) (final bool, err erro
 	default:
 		err = g.cutOffFrom(silent)
 	}
-	return g.env.WaitsInVain(r, past[r], g.env.Mono-op.since, hearing), err
+	due := past[r]
+	if g.local.Horizon(r) == 0 { // with no replica, the node sees only the regional cut
+		due -= cutTrails
+	}
+	return g.env.WaitsInVain(r, due, g.env.Mono-op.since, hearing), err
 }
 
 // checkStranding turns away the read of a session that left a region just before that fell silent,

@@ -112,7 +112,7 @@ func (g *Gateway) isOnItsWay(op *Op) bool {
 		return false
 	}
 	return !slices.ContainsFunc(op.parts, func(p part) bool {
-		return !p.done && (p.to == nil || p.exhausted || p.waitEnds != 0 && g.env.Mono >= p.waitEnds)
+		return !p.done && (p.to == nil || p.exhausted || p.waitEnds != 0 && g.env.Mono >= p.waitEnds-op.floorWaited)
 	})
 }
 

@@ -12,8 +12,6 @@ type frontier struct {
 	direct rising
 	// floor is the region's entry of the floor, which last rose at floorRoseAt.
 	floor, floorRoseAt stamp.Time
-	// byCutAlone says that the node has no replica to show it what has come.
-	byCutAlone bool
 }
 
 // rising is a time in another region's writes.
@@ -57,7 +55,7 @@ type Inbound struct {
 // active replica passes nil, and goes by the regional cut alone.
 func (v *View) Hear(r stamp.Region, in *Inbound) Hearing {
 	f, at, patience := &v.frontiers[r], v.Cut[r], SilentAfter
-	if f.byCutAlone = in == nil; in != nil {
+	if in != nil {
 		at, patience = max(at, in.Held), in.Patience
 		f.direct.note(in.Direct, v.Mono)
 	}

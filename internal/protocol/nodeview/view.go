@@ -111,10 +111,10 @@ func (v *View) Awaits(past *stamp.Vector, horizon func(stamp.Region) stamp.Time)
 }
 
 // WaitsInVain reports whether a write is to be refused, which has waited so long for the floor to
-// reach region r's time t. It gets longer than a read if the floor is on its way there, and
-// that time has come to this node or, if it cannot see that, is as near as the floor usually trails.
+// reach region r's time t. It gets longer than a read if that time has come to this node, and the
+// floor is on its way there.
 func (v *View) WaitsInVain(r stamp.Region, t, waited stamp.Time, hearing Hearing) bool {
 	f := &v.frontiers[r]
-	coming := hearing == Heard && (t <= f.at || f.byCutAlone && t <= f.at+3*IdleBeat) && v.Mono-f.floorRoseAt < SilentAfter
+	coming := hearing == Heard && t <= f.at && v.Mono-f.floorRoseAt < SilentAfter
 	return waited >= MaxHold || waited >= ReadWait && !coming
 }
