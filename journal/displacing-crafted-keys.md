@@ -58,7 +58,14 @@ The ordinary keys show that the machine was slower in the first run, so the chan
 
 ## What is left
 
-- Unsettled writes with one whole hash share a chain, which each lookup of them walks. So from 8,192 to 16,384 of them on, a new key with that hash gets `BUSY` until they settle. That takes a partition or a standing flood. The counters now have a secret too, so only one other key in 65,536 is caught with it.
 - Other regions' entries that wait on disk still go by the public hash, so looking up a crafted key there reads all that share it.
 
 [Listings and tombstones](a-page-of-crafted-keys.md) were mended later.
+
+## Unsettled keys
+
+Unsettled writes with one whole hash shared a chain, which each lookup of them walked. So from 8,192 of them on, a new key with that hash got `BUSY` until they settled, and so did one other key in 65,536.
+
+A chain now has one key's entries. A key that finds another's at its hash gets a chain in a second table, by a secret hash. That table exists only while some such key is unsettled, so other stores pay a comparison for each lookup, and one of keys for each write to a key that has entries. The counters and the refusal are gone. While the second table exists, reads of that shard raise tokens to the horizon, as those of any unsettled key do.
+
+`TestUnsettledCraftedKeysShutOutNoOther` was an expected failure, and now demands short lookups. `TestKeysWithOneHashKeepTheirVersionsAsTheySettle` fails if a key's entries are split between the tables.

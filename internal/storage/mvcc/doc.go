@@ -11,7 +11,7 @@
 //   - Its history, and the merge: history, historyformat, join, shortcuts; released for old data.
 //   - The parts of a history: writes, dots, revision, rows, marks.
 //   - A read: store, lookup, changes. Spill and archived look on disk.
-//   - Unsettled entries: chain, chains, queue, newcomers, walk, stuck. Put and early settle them.
+//   - Unsettled entries: chain, chains, alikechains, queue, walk, stuck. Put and early settle them.
 //   - Reads from other processes: shared and ring write, and reader reads.
 //   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps, message. Changes of TTL: retime. Decisions: decided, dates.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
