@@ -57,12 +57,13 @@ A hold that an expired `SET` had replaced came back at a restart. That had been 
 
 ## A delete that was logged twice
 
-A tombstone has the time at which that copy was logged, and a later copy was not overruled. A model that checked a record of clients so had holds granted twice, in two ways.
+A tombstone has the time at which that copy was logged, and a later copy was not overruled. A model that checked a record of clients so had holds granted twice, in three ways.
 
-- **A node hedged a `DEL`**, and the later copy reached the home first: 5 in 3,594 holds, beside a node that stuttered. A delete is now overruled if any of its copies is, in whatever order they come. No view shows the later copy before the earlier has arrived.
+- **A replica of the home logged a stand-in** for a delete that had committed late, and the decider got that first: 5 in 3,594 holds, beside a node that stuttered. A stand-in now keeps its delete's time. A simulated story of that load did not show it.
+- **A node hedged a `DEL`**, and the later copy reached the home first. A delete is now overruled if any of its copies is, in whatever order they come. No view shows the later copy before the earlier has arrived.
 - **An atomic delete was applied late**, with no fault: 7 to 14 in a few thousand. A decision in the home had met its mark, and logged the delete then. It now takes the time of its first mark, unless that was in the home.
 
-`TestADeleteIsOverruledInWhateverOrderItsCopiesCome` and `TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem` show them.
+`TestAStandInKeepsTheTimeOfItsDelete`, `TestADeleteIsOverruledInWhateverOrderItsCopiesCome` and `TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem` show them.
 
 ## A note that outlived its mend
 

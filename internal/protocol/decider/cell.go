@@ -52,10 +52,8 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	base, live, marks, undone := found.Record, found.Found, found.Marks, found.Overruling
 	if own := d.turn.unstored(key); own != nil && mvcc.Beats(own, &base) {
 		base, live, undone = *own, true, nil
-	} else if own != nil && mvcc.Overrules(own, &base) {
-		return nil // until the store has both, and the replica has judged their crossing
-	} else if own != nil && undone != nil && undone.Version.Less(own.Version) {
-		undone = nil // it is no longer the last
+	} else if own != nil && own.Version.Less(base.Version) {
+		return nil // until the store has both, and the replica has judged whether they cross
 	}
 	for len(marks) > 0 && !base.Version.Less(marks[0].Version) {
 		marks = marks[1:]

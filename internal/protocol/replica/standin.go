@@ -8,7 +8,11 @@ func (s *reads) standIn(original *mvcc.Entry) *mvcc.Entry {
 	key := original.Key
 	e := &mvcc.Entry{Deps: original.Deps, Record: original.Original()}
 	e.Own(key, e.Value)
-	s.group.coordinate(e)
+	if e.Flags == mvcc.Dead && e.Expires != 0 { // a result may overrule it by that time
+		s.group.coordinateDated(e)
+	} else {
+		s.group.coordinate(e)
+	}
 	if s.standIns == nil {
 		s.standIns = map[string][]*mvcc.Entry{}
 	}
