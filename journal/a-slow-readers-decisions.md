@@ -12,4 +12,6 @@ The server could instead have sent the call again, as it does for a read. That w
 
 **Cost.** A waiting decision keeps its slot in the gateway. So at most 4,096 wait in this way on a node, and they do not count against the admission of other calls. Further ones get `BUSY` after 2 s, as before.
 
+**A regression,** found by an independent model testing this fix. When two slow readers hung up, their 2,000 decisions counted against admission again, for their renewed 2 s, and every other write waited for that. They are now refused at once, and no decision that waits for room counts, whoever has the room. `TestDecisionsThatWaitForRoomKeepNoOtherCallOut` shows it.
+
 **Test.** `TestDecisionsWaitForTheirOwnClientToRead`, in which 194 of 400 calls were refused without the fix.

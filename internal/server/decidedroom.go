@@ -30,6 +30,7 @@ func (c *pipeline) makeReplyRoom(r *request, bytes int) gateway.Room {
 	}
 	switch {
 	case c.sock.Failed():
+		return gateway.ClientGone
 	case c.takeReplyRoom(r, bytes, most):
 		return gateway.RoomMade
 	case c.unread.Load() > 0:

@@ -63,8 +63,8 @@ func (c *decide) admit(g *Gateway) (final bool, err error) {
 		}
 		c.Token.Saw(&c.named, 0)
 	}
-	if !g.roomForReply(c.Op) {
-		return false, errNoReplyRoom
+	if final, err := g.roomForReply(c.Op); err != nil {
+		return final, err
 	}
 	return c.write.admit(g)
 }

@@ -27,6 +27,8 @@ const (
 	NoRoom Room = iota
 	// ClientBehind has it wait for as long as its own client has replies to read, as a read does.
 	ClientBehind
+	// ClientGone has it refused at once.
+	ClientGone
 	// RoomMade lets it go on.
 	RoomMade
 )
@@ -51,23 +53,27 @@ func (g *Gateway) noteLongReply(op *Op, m *wire.Reply) {
 	}
 }
 
-func (g *Gateway) roomForReply(op *Op) bool {
+// roomForReply returns what holds a call back, and whether that is final.
+func (g *Gateway) roomForReply(op *Op) (final bool, err error) {
 	if op.wanted == 0 {
-		return true
+		return false, nil
 	}
 	// The value may grow before the next copy comes.
 	const slackDivisor = 4
 	bytes := op.wanted + op.wanted/slackDivisor
 	room := op.MakeRoom(bytes)
-	g.endAwaitingClient(op)
-	switch {
-	case room == RoomMade:
+	if g.endAwaitingClient(op); room == RoomMade {
 		op.MaxValue, op.wanted = bytes, 0
-	case room == ClientBehind && g.awaitingClients < maxAwaitingClients:
-		op.awaitsClient, op.deadline = true, g.env.Mono+renewHoldsFor
+		return false, nil
+	}
+	if g.awaitingClients < maxAwaitingClients {
+		op.awaitsClient = true
 		g.awaitingClients++
 	}
-	return room == RoomMade
+	if op.awaitsClient && room == ClientBehind {
+		op.deadline = g.env.Mono + renewHoldsFor
+	}
+	return room == ClientGone, errNoReplyRoom
 }
 
 func (g *Gateway) endAwaitingClient(op *Op) {
