@@ -12,6 +12,7 @@ import (
 // end is called as the handler returns. It aborts a stream that cannot be covered.
 func (r *reply) end() {
 	r.unanswered = !r.released() && r.header == nil
+	r.leftToEcho = r.unanswered && isInsideEcho(r.w)
 	r.release(atEnd)
 	ctx, err := r.request.Context(), r.cover()
 	if err == nil || ctx.Value(http.ServerContextKey) == nil { // with no server, a test records the response

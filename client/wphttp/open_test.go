@@ -41,12 +41,16 @@ func TestResponseInManyPartsLeavesABrowserNoMark(t *testing.T) {
 	testutil.ExpectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
 }
 
-// Echo's error handler runs once the middleware has returned, and behind its Gzip has the original writer.
-func TestTokenCoversAnErrorHandlerThatHasTheOriginalWriter(t *testing.T) {
+// Echo's error handler runs once the middleware has returned, even if the handler had answered before it failed.
+func TestTokenCoversAnErrorHandlerBehindAnAnswer(t *testing.T) {
+	newFares(t)
+	wphttp.TakeForEcho(t, "net/http/httptest")
 	var ctx context.Context
-	w, failing := httptest.NewRecorder(), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { ctx = r.Context() })
+	w, failing := httptest.NewRecorder(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx = r.Context()
+		w.WriteHeader(http.StatusAccepted)
+	})
 	wphttp.Handler(failing, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
 	sessiontest.Write(ctx, t, 1)
-	w.WriteHeader(http.StatusForbidden)
-	testutil.ExpectFailure(t, w.Header().Get(client.Header) == token.New, "none of the middleware's code runs after that write")
+	testutil.ExpectFailure(t, w.Header().Get(client.Header) == token.New, "the middleware cannot tell that handler from one that succeeded")
 }
