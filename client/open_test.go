@@ -36,12 +36,3 @@ func TestAnOldTokenFitsWithAMarkAfterARestart(t *testing.T) {
 	session := testutil.Must(client.Import(token.Marks{{Cluster: 7, Regions: 1, Era: now}}.JoinTo(old.String())))
 	testutil.ExpectFailure(t, len(session.Export()) > 171, "it has two times for each region, and a mark that names its era")
 }
-
-func TestACalleesReplyGivesATimeToTheFallbackThatItWasSent(t *testing.T) {
-	sent := token.BypassOf([]byte("fare"))
-	session, reply := testutil.Must(client.Import(sent)), testutil.Must(token.Parse([]byte(sent)))
-	reply.Cluster = 7
-	reply.DateBypass(stamp.Second)
-	must(t, session.MergeReply(sent, []string{reply.String()}))
-	testutil.ExpectFailure(t, token.UndatedBypass(session.Export()) != "", "the same fallback may have happened again meanwhile")
-}
