@@ -35,22 +35,32 @@ def test_websocket_whose_headers_are_dropped_sends_nothing_once_its_session_has_
     assert sent == [None, "before"]
 
 
-@pytest.mark.parametrize("wrapped", [False, True])
-def test_stream_that_is_broken_off_aborts_daphnes_connection(wrapped: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("outer", ["nothing", "a wrapper", "a task", "a task on a Unix socket"])
+def test_stream_that_is_broken_off_aborts_daphnes_connection(outer: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def handle_reply(*_: object) -> None:
         pass
 
-    async def outer(send: asgi.Send) -> None:
-        await asgi_stream(scope, asyncio.Queue[asgi.Message]().get, (lambda sent: send(sent)) if wrapped else send)
+    async def serve(send: asgi.Send) -> None:
+        wrapped = send if outer == "nothing" else lambda sent: send(sent)
+        call = asgi_stream(dict(scope), asyncio.Queue[asgi.Message]().get, wrapped)
+        await (asyncio.create_task(call) if "task" in outer else call)
 
-    monkeypatch.setitem(sys.modules, "daphne.server", SimpleNamespace())
-    aborted: list[bool] = []
-    fields = {"channel": True, "transport": SimpleNamespace(abortConnection=lambda: aborted.append(True))}
-    request = type("WebRequest", (), {"__module__": "daphne.http_protocol", **fields})()
+    def request_of(name: str) -> Any:
+        address = None if "Unix" in outer else ["127.0.0.1", 8000]
+        transport = SimpleNamespace(abortConnection=lambda: aborted.append(name))
+        fields = {"channel": True, "transport": transport, "server_addr": address, "path": bytearray(b"/later")}
+        return type("WebRequest", (), {"__module__": "daphne.http_protocol", **fields})()
+
+    aborted: list[str] = []
+    other, own = request_of("other"), request_of("own")
+    server = type("Server", (), {"connections": {other: {}, own: {}}})()
+    monkeypatch.setitem(sys.modules, "daphne.server", SimpleNamespace(Server=type(server)))
+    monkeypatch.setitem(sys.modules, "twisted.internet.reactor", SimpleNamespace(running=True))
     scope = {"type": "http", "method": "GET", "path": "/later", "headers": [(HEADER.encode(), b"new")]}
+    scope |= {"server": own.server_addr, "raw_path": own.path}
     with fails("LATEWRITE"):
-        asyncio.run(outer(partial(handle_reply, request)))
-    assert aborted
+        asyncio.run(serve(partial(handle_reply, own)))
+    assert set(aborted) == {"own"}
 
 
 def test_stream_that_is_broken_off_gets_no_end_under_granian(monkeypatch: pytest.MonkeyPatch) -> None:

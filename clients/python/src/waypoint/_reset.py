@@ -5,6 +5,7 @@ Neither WSGI nor ASGI has a name for the connection, so such a stream begins onl
 """
 
 import asyncio
+import gc
 import logging
 import os
 import select
@@ -13,10 +14,9 @@ import struct
 import sys
 import threading
 import time
-import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 from .errors import WaypointError
@@ -68,12 +68,30 @@ def unended_in_granian(parts: Iterator[bytes], lacks_length: Callable[[], bool])
             time.sleep(_CALLER_CHECK)
 
 
-def servers_send(send: object) -> object:
-    """Daphne's own `send`, if middleware further out has wrapped that in the calling task. Otherwise the one given."""
-    if "daphne.server" not in sys.modules:
-        return send
-    values = (value for frame, _ in traceback.walk_stack(sys._getframe(1)) for value in frame.f_locals.values())
-    return next(filter(_is_daphnes, values), send)
+@cache
+def _daphnes(server_class: type) -> list[Any]:
+    """Nothing leads from a request to its server, which is made before the first."""
+    return [found for found in gc.get_objects() if server_class in type(found).__mro__]
+
+
+def _request_in_daphne(scope: Mapping[str, Any], send: Any) -> Any:
+    """Middleware further out may have wrapped `send`. Each request's scope still has objects that no other's has."""
+    if _is_daphnes(send):
+        return send.args[0]
+    reactor, module = sys.modules.get("twisted.internet.reactor"), sys.modules.get("daphne.server")
+    if not (module and getattr(reactor, "running", False)):
+        return None
+    address = scope.get("server")  # there is none on a Unix socket
+    name, own = ("server_addr", address) if address else ("path", scope.get("raw_path"))
+    requests = [request for server in _daphnes(module.Server) for request in server.connections]
+    found = [each for each in requests if getattr(each, name, None) is own and getattr(each, "channel", None)]
+    if len(found) > 1:
+        raise WaypointError(
+            "UNSUPPORTED",
+            "Daphne would make this stream look complete if it were broken off, since outer middleware hides the "
+            "connection; put Waypoint's middleware outermost, or set Content-Length",
+        )
+    return found[0] if found else None
 
 
 def _is_daphnes(send: Any) -> bool:
@@ -82,8 +100,8 @@ def _is_daphnes(send: Any) -> bool:
 
 def reset_in_asgi(scope: Mapping[str, Any], receive: object, send: Any) -> Reset | None:
     """The same. In uvicorn `receive` is a method of what has the transport, and in gunicorn of that one's helper."""
-    if _is_daphnes(send):
-        return partial(_abort_in_daphne, send.args[0])  # after an exception it would wait, and then end the body
+    if request := _request_in_daphne(scope, send):
+        return partial(_abort_in_daphne, request)  # after an exception it would wait, and then end the body
     if scope["type"] != "http" or scope.get("http_version") != "1.0":
         return None
     owner = getattr(receive, "__self__", None)

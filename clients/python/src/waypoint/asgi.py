@@ -20,7 +20,7 @@ from ._http import (
     is_inner_layer,
     plain_headers,
 )
-from ._reset import Reset, reset_in_asgi, servers_send
+from ._reset import Reset, reset_in_asgi
 from .errors import WaypointError
 from .session import HEADER, copies_of, token_in
 
@@ -130,7 +130,7 @@ class _Response:
         self._settling = asyncio.Lock()  # keeps several tasks' messages in order
         self._route = _fastapi.Route(scope)
         self._inside_starlette = "app" in scope
-        self._find_reset = partial(reset_in_asgi, scope, receive, servers_send(send))
+        self._find_reset = partial(reset_in_asgi, scope, receive, send)
         # A handshake's headers came with version 2.1, which Daphne lacks. Test clients name no server's version at all.
         self._drops_headers = "asgi" in scope and (
             scope["asgi"].get("spec_version", "2.0") == "2.0" or "granian.asgi" in sys.modules  # it only claims 2.3
