@@ -30,11 +30,13 @@ type Handler = (request: never, response: never, next: (error?: unknown) => void
  *
  * A touch must not write the data again either, or it could undo a save. It writes a copy, which stands in once the data
  * has expired. Each save but the first has a name, which lasts as long as the login, and only a copy with that name counts.
+ *
+ * A save that needs the live key for longer notes that in one more key, until some request has reached its home.
  */
 function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: string, limitMs: number | undefined, rolling: boolean): object {
   const { cache } = request;
   const lifeMs = limitMs ?? DEFAULT_LIFE_MS;
-  const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`, `${prefix}{${id}}:save`, `${prefix}{${id}}:copy`] as const;
+  const keysOf = (id: string) => [`${prefix}{${id}}`, `${prefix}{${id}}:data`, `${prefix}{${id}}:save`, `${prefix}{${id}}:copy`, `${prefix}{${id}}:longer`] as const;
   const ttlOf = ({ cookie }: Data) => (typeof cookie.originalMaxAge === "number" ? cookie.originalMaxAge : lifeMs);
   /** The logins that this request has found, begun or ended, each with the TTL that its data had. */
   const met = new Map<string, number>();
@@ -48,8 +50,15 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       (error: Error) => (done ? process.nextTick(done, error) : process.emitWarning(error)),
     );
   };
+  /** That is a decision, so no response waits for it. It is not needed for weeks. */
+  const extend = (id: string, ttlMs: number) => {
+    const [apart, [liveKey, , , , longerKey]] = [cache.using(cache.session.fork()), keysOf(id)];
+    const done = apart.do(liveKey, ["PEXPIRE", Math.ceil(ttlMs), "GT"]).then(() => apart.compareAndDel(longerKey, String(ttlMs)));
+    done.catch((error: Error) => process.emitWarning(error));
+  };
   const find = async (id: string): Promise<{ text?: string; name: string }> => {
-    const [live, data, saved, copy] = await cache.mget(keysOf(id));
+    const [live, data, saved, copy, longer] = await cache.mget(keysOf(id));
+    if (live && longer) extend(id, Number(String(longer)));
     const name = `${saved ?? ""} `;
     const copied = String(copy).startsWith(name) ? String(copy).slice(name.length) : undefined;
     return { text: live ? (data?.toString() ?? copied) : undefined, name };
@@ -67,15 +76,16 @@ function methodsFor(request: IncomingMessage & { sessionID?: string }, prefix: s
       const stored = met.has(id) ? await read(id) : null;
       if (met.has(id) && !stored) return;
       // express-session gives the cookie its whole age again as the response leaves, which may be after this save.
-      const [[liveKey, key, saveKey, copyKey], ttlMs] = [keysOf(id), ttlOf(given)];
+      const [[liveKey, key, saveKey, copyKey, longerKey], ttlMs] = [keysOf(id), ttlOf(given)];
       const changes: Change[] = [ttlMs > 0 ? { key, value: JSON.stringify(merge(given, stored)), ttlMs } : { key, value: null }];
       const longest = limitMs ?? Math.max(ttlMs, lifeMs);
       // Another route may be rolling, though this one is not.
       if (stored) changes.push({ key: saveKey, value: randomUUID().slice(-12), ttlMs: longest }, { key: copyKey, value: null });
       else changes.push({ key: liveKey, value: "1", ttlMs: longest });
+      const lengthens = stored && !limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored));
+      if (lengthens) changes.push({ key: longerKey, value: String(ttlMs), ttlMs });
       await cache.atomic(changes);
-      // That is a decision, so no response waits for it. It is not needed for weeks.
-      if (stored && !limitMs && ttlMs > Math.max(lifeMs, ttlOf(stored))) cache.using(cache.session.fork()).expire(liveKey, ttlMs).catch((error: Error) => process.emitWarning(error));
+      if (lengthens) extend(id, ttlMs);
       met.set(id, ttlMs);
     });
   };

@@ -162,6 +162,21 @@ test("a save by a route that is not rolling ends a touch's copy", async (t) => {
   assert.equal(await visit("/me"), "nobody");
 });
 
+test("a later request lengthens a login whose home was out of reach", async (t) => {
+  const DAY = 24 * HOUR;
+  const { client, visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * DAY)) });
+  t.mock.method(process, "emitWarning", () => {});
+  const cut = t.mock.method(Client.prototype, "do", () => Promise.reject(new Error("the home is out of reach")));
+  await visit("/login");
+  await visit("/remember");
+  cut.mock.restore();
+  for (const days of [0, 29, 2, 58]) {
+    client.settle();
+    client.advance(days * DAY);
+    assert.equal(await visit("/me"), "ada 12A");
+  }
+});
+
 test("a save that raises maxAge past 30 days does not wait for the home", async (t) => {
   const { visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * 24 * HOUR)) });
   t.mock.method(Client.prototype, "do", () => new Promise(() => {}));
