@@ -1,4 +1,4 @@
-# An export is one snapshot, or it fails
+# An export is one snapshot, while there is room
 
 **Found by** reading, by a model. These were stated limits.
 
@@ -26,10 +26,26 @@ A silent region or node now fails the export. `--partial` does what the command 
 
 **A wrong first try.** A second freeze began at the horizon, which the first had stopped. So overlapping exports never let it move. Each now begins at the floor that was next.
 
+## When the writes do not fit
+
+At first the export then failed. We measured when, on four busy cores, with values of 100 bytes:
+
+| cluster | writes during the export | outcome |
+| --- | --- | --- |
+| 1,000,000 keys in 1 GiB | up to 60,000 in 8 to 12 s, which was all that the cores gave | a snapshot |
+| 20,000 keys in 128 MiB | 20,000 of 300 bytes | lost |
+| 300,000 keys offered to 64 MiB, with `evict` | 2,500, at 2,000 a second | lost |
+
+So a full cache that takes ordinary writes would never have had a backup again, though exports are promised to run beside clients. No budget cures that: a snapshot must keep the old value of every key that is written before it is read, and a full node has no room for them. They could wait on disk, but every read of those keys would then look there. So an export now warns and goes on as it used to, and fails only with `--snapshot`. `TestAFreezeOutlastsMoreWritesThanItsBudget` is an expected failure.
+
+## A hot TTL
+
+An independent model testing this change renewed one key's TTL 10,000 times during an export. A `DBSIZE` then held the node for 2.5 s. A lookup walks through every unsettled change of its key's TTL, and the count made one lookup for each. A freeze now gives way at 2,048 such changes, and a shard with many unsettled entries is [counted in pages](what-a-delete-counts.md#dbsize). `TestAFreezeGivesWayToManyChangesOfOneTTL` shows the first.
+
 ## Cost
 
 - Writes wait unsettled during an export, and for 5 s after it. They take up to the memory that a partition's would. Deletes free nothing meanwhile, and a retirement waits.
-- An export fails beside more writes than that: about 20,000 small ones for each 128 MiB of `memory-limit`. Scripts that export during an outage need `--partial`.
+- Scripts that export during an outage need `--partial`.
 - Requests between nodes have two new flags.
 
 ## Tests

@@ -31,18 +31,19 @@ func printWarning(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning)
 type exportCmd struct {
 	File string `arg:"" optional:"" help:"The file to write, which is replaced only by a whole export (default: the standard output)."`
 	clusterFlags
-	Region  string `help:"The region to read (default: that of --addr, or else the first)."`
-	Partial bool   `help:"Save what can be had, though a region or a node does not answer. The file is then not one snapshot either."`
+	Region   string `help:"The region to read (default: that of --addr, or else the first)."`
+	Partial  bool   `xor:"whole" help:"Save what can be had, though a region or a node does not answer. The file is then not one snapshot either."`
+	Snapshot bool   `xor:"whole" help:"Fail if so much is written meanwhile that the file cannot be one snapshot."`
 	sourceFlags
 }
 
 func (*exportCmd) Help() string {
-	return `The export is one snapshot of the region, with every write that any region had acknowledged before it began, or it fails.`
+	return `The export has every write that any region had acknowledged before it began, or it fails. It is one snapshot of the region, unless it warns that it is not.`
 }
 
 func (c *exportCmd) Validate() error {
-	if c.Partial && c.From != "" {
-		return errors.New("--partial is for an export of Waypoint, not of --from")
+	if (c.Partial || c.Snapshot) && c.From != "" {
+		return errors.New("--partial and --snapshot are for an export of Waypoint, not of --from")
 	}
 	return nil
 }
@@ -84,7 +85,7 @@ func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 		progress.show(exported(rows))
 		return nil
 	})
-	if errors.Is(readErr, transfer.ErrRegionNeeded) || errors.Is(readErr, transfer.ErrNodeNeeded) || errors.Is(readErr, transfer.ErrNoSnapshot) {
+	if errors.Is(readErr, transfer.ErrRegionNeeded) || errors.Is(readErr, transfer.ErrNodeNeeded) {
 		return fmt.Errorf("%w; run it again, or save what can be had with --partial", readErr)
 	} else if !whole(readErr) {
 		return readErr
@@ -148,7 +149,13 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	}
 	if !c.Partial {
 		var thaw func()
-		if opts, thaw, err = transfer.Freeze(ctx, opts); err != nil {
+		goOn := func(why error) {
+			printWarning(fmt.Sprint(why, "; so it may hold a write without one that came before"))
+		}
+		if c.Snapshot {
+			goOn = nil
+		}
+		if opts, thaw, err = transfer.Freeze(ctx, opts, goOn); err != nil {
 			return err
 		}
 		defer thaw()

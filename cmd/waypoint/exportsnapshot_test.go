@@ -97,20 +97,20 @@ func TestAnExportHasNoWriteFromAfterItsStart(t *testing.T) {
 	}
 }
 
-func TestAnExportFailsOnceReplicasHaveNoRoomForItsVersions(t *testing.T) {
+func TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true, ServeArgs: []string{"--memory-limit=128MiB"}})
 	c := resptest.Dial(t, cluster.Node("us-east-1").Addr)
 	setPages(t, c, testutil.Noise("old", 400))
-	whole, partial := startPausedExport(t, cluster), startPausedExport(t, cluster, "--partial")
+	whole, plain := startPausedExport(t, cluster, "--snapshot"), startPausedExport(t, cluster)
 	for range 2 {
 		setPages(t, c, testutil.Noise("new", 800))
 	}
 	if _, err := whole.finish(); err == nil || !strings.Contains(err.Error(), "one snapshot") {
 		t.Errorf("the export ended with %v", err)
 	}
-	if values, err := partial.finish(); len(values) != pages {
-		t.Errorf("with --partial it has %d keys, and ended with %v", len(values), err)
+	if values, err := plain.finish(); len(values) != pages || !strings.Contains(plain.stderr.String(), "warning: the export is not one snapshot") {
+		t.Errorf("without --snapshot it has %d keys, and ended with %v:\n%s", len(values), err, &plain.stderr)
 	}
 }
 
@@ -150,7 +150,7 @@ func TestExportsBesideWritersAreSnapshots(t *testing.T) {
 	for range 6 {
 		var values map[string]string
 		testutil.Eventually(t, "an export ends well", func() bool {
-			out, err := exec.CommandContext(ctx, devtest.Binary(t), "export", "--dir", cluster.Dir()).Output()
+			out, err := exec.CommandContext(ctx, devtest.Binary(t), "export", "--snapshot", "--dir", cluster.Dir()).Output()
 			if err == nil {
 				values, err = valuesIn(bytes.NewReader(out))
 			}

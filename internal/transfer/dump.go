@@ -33,7 +33,7 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 		return err
 	}
 	fields, err := reply.ToArray()
-	if r.opts.snapshot != nil && len(fields) > 0 {
+	if r.opts.snapshot != nil && len(fields) == 1+3*len(keys) {
 		verdicts, _ := fields[0].AsBytes()
 		if err := r.opts.snapshot.check(verdicts); err != nil {
 			return err

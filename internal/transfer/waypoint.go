@@ -134,8 +134,11 @@ func (r *region) doWithin(ctx context.Context, wait time.Duration, words ...stri
 		if thawed(err) {
 			// Each node prefers one replica, so a turn of them all has asked every replica.
 			if thaws++; thaws > len(r.opts.Addrs) {
-				return reply, fmt.Errorf("%w: more was written meanwhile than replicas have room to keep apart, or they restarted", ErrNoSnapshot)
+				if err := r.opts.snapshot.lose(errThawed); err != nil {
+					return reply, err
+				}
 			}
+			giveUp = time.Now().Add(wait)
 		}
 		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
 			return reply, fmt.Errorf("%s at %s: %w", words[0], r.addr(), err)
@@ -157,7 +160,7 @@ func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage,
 	if r.alone {
 		session = append(session, "OWN")
 	}
-	if r.opts.snapshot != nil {
+	if r.opts.snapshot.holds() {
 		session = append(session, "EXACT")
 	}
 	replies := r.conn.DoMulti(ctx, r.build(session), r.build(words))

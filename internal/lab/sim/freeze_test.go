@@ -50,3 +50,36 @@ func TestAFreezeKeepsItsViewAtEveryReplicaUntilItLapses(t *testing.T) {
 		}
 	})
 }
+
+// Each lookup of the key walks through all of them.
+func TestAFreezeGivesWayToManyChangesOfOneTTL(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		start := w.must(m, "login", gateway.Op{Kind: gateway.Set, Value: []byte("ada")}).Token
+		for i := range 2600 {
+			if i%100 == 0 {
+				w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start})
+			}
+			w.must(m, "login", gateway.Op{Kind: gateway.Expire, Plain: true, TTL: hour})
+		}
+		if unsettled := m.node.Status().Replicas[0].Unsettled; unsettled > 2200 {
+			w.failf("%d changes are unsettled", unsettled)
+		}
+	})
+}
+
+// This is expected to fail, for a known issue; see journal/an-export-is-one-snapshot.md.
+func TestAFreezeOutlastsMoreWritesThanItsBudget(t *testing.T) {
+	expectFailure(t, "an export beside heavy writes", "no longer has", Chaos, []int{3}, func(p *plan) { p.tuning.SpillBytes = 64 << 10 }, func(w *world) {
+		m := w.machines[0]
+		start := w.must(m, "fare", gateway.Op{Kind: gateway.Set, Value: []byte("399")}).Token
+		view := w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
+		for range 1000 {
+			w.must(m, "fare", gateway.Op{Kind: gateway.Set, Plain: true, Value: []byte("455")})
+		}
+		w.runFor(200 * ms)
+		if err := w.readExactly(m, "fare", view).Err; err != nil {
+			w.failf("%v", err)
+		}
+	})
+}

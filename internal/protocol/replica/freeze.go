@@ -18,6 +18,8 @@ const (
 	maxFreezes = 16
 	// maxFrozenEntries bounds the work for a page of a listing, which looks at every unsettled entry.
 	maxFrozenEntries = 1 << 18
+	// maxFrozenWalk bounds the work for a read of a key whose TTL keeps changing.
+	maxFrozenWalk = 2048
 )
 
 type freeze struct {
@@ -43,7 +45,7 @@ func (s *upkeep) nextHorizon() *stamp.Vector {
 		return &s.floors[1]
 	}
 	_, entries, bytes := s.store.Sizes()
-	costly := entries > maxFrozenEntries || bytes > max(s.env.UnsettledBytes, s.env.LentBytes)
+	costly := entries > maxFrozenEntries || bytes > max(s.env.UnsettledBytes, s.env.LentBytes) || s.store.LongestWalk() > maxFrozenWalk
 	s.freezes = slices.DeleteFunc(s.freezes, func(f freeze) bool { return costly || f.until < s.env.Mono })
 	next := s.floors[1]
 	if len(s.freezes) > 0 {

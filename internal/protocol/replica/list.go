@@ -47,11 +47,19 @@ func (s *versions) answerCount(req *wire.Request, view *mvcc.View, reply *wire.R
 				reply.Count++
 			}
 		})
-	case s.store.SpillMayShow(view) || s.crossings.Any(): // the store's own count knows of neither
+	case s.store.SpillMayShow(view) || s.crossings.Any(), // the store's own count knows of neither
+		s.countIsSlow():
 		reply.Position = 1
 	default:
 		reply.Count = uint64(s.store.Count(view))
 	}
+}
+
+// countIsSlow reports whether the store's own count would hold the node up. It looks a key up for each unsettled entry.
+func (s *versions) countIsSlow() bool {
+	const mostLookups, mostSteps = 1 << 15, 1 << 18
+	_, unsettled, _ := s.store.Sizes()
+	return unsettled > mostLookups || unsettled*s.store.LongestWalk() > mostSteps
 }
 
 func (s *versions) findOpenCommits(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
