@@ -38,6 +38,20 @@ func (w *world) restoreFullRegion() (peak int64) {
 	return peak
 }
 
+// Without its rests, the search takes over three times the limit.
+func TestASalvageWaitsForMemoryAndStillEnds(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, smallSalvage, func(w *world) {
+		if peak := w.restoreFullRegion(); peak > 2*salvageLimit {
+			w.failf("a node used %d%% of its limit", 100*peak/salvageLimit)
+		}
+		for _, m := range w.machines {
+			if used := m.node.Status().MemoryBytes; used > salvageLimit {
+				w.failf("%v still uses %d%% of its limit", m, 100*used/salvageLimit)
+			}
+		}
+	})
+}
+
 // Repeats cannot wait on disk, and do not settle while the cut waits for a copy.
 func TestANodeKeepsItsMemoryLimitAfterARestore(t *testing.T) {
 	expectFailure(t, "memory after a restore", "of its limit", Disaster, []int{3, 3}, smallSalvage, func(w *world) {

@@ -35,6 +35,8 @@ type search struct {
 	scanned bool
 	// through is the position of its last entry in the own log.
 	through uint64
+	// last is the latest entry that it has committed, or nil.
+	last *mvcc.Entry
 	// repeated has the entries that it has committed again, with their dependencies.
 	repeated map[repeat]stamp.Vector
 }
@@ -166,6 +168,7 @@ func (s *salvaging) news(step *wire.State) *wire.State {
 
 // commitLost commits again all of part that may have been written since then.
 func (s *salvaging) commitLost(part *wire.State, since stamp.Time) {
+	before := s.own().last
 	for _, e := range part.Entries {
 		// A result's version is older than its decision, and its record has no stamp until it settles.
 		if (mvcc.Decided(&e.Record) || mayBeLost(&e.Record, since)) && !s.gate.InLiveLog(e) && s.search.firstRepeat(e) {
@@ -178,6 +181,16 @@ func (s *salvaging) commitLost(part *wire.State, since stamp.Time) {
 		}
 	}
 	s.search.through = s.own().last
+	if repeats := s.own().after(before); len(repeats) > 0 {
+		s.search.last = repeats[len(repeats)-1]
+	}
+}
+
+// searchAwaitsMemory reports whether unsettled entries have half of the room that they may take. Repeats cannot
+// wait on disk, and do not settle while the cut waits for a copy. The search then goes on only as its own settle.
+func (s *salvaging) searchAwaitsMemory() bool {
+	last := s.search.last
+	return last != nil && s.env.Incoming > s.env.Headroom && (last.Seq > s.own().firm || s.store.Has(last))
 }
 
 // salvageMustWait reports whether a salvage is owed, and has used up the room that
@@ -200,6 +213,7 @@ func (s *salvaging) tick() {
 	case since == 0 || s.salvageMustWait():
 	case search.inc != s.inc():
 		s.beginSearch()
+	case !search.scanned && s.searchAwaitsMemory():
 	case !search.scanned:
 		part := &wire.State{Horizon: s.store.Horizon}
 		left := walkInto(part, &search.walk, int(s.env.Tuning.CopyBytes), allOrigins)
@@ -214,7 +228,7 @@ func (s *salvaging) tick() {
 				s.strays[r] = max(epoch, s.origins[r].epoch)
 			}
 		}
-		s.arriving, search.repeated = wire.Epochs{}, nil
+		s.arriving, search.repeated, search.last = wire.Epochs{}, nil, nil
 		s.journal.saveMeta()
 	}
 }
