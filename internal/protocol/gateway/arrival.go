@@ -22,7 +22,7 @@ import (
 // floorWait is that part. A stream that has stopped is Late by then, unless its link is unsteady.
 const floorWait = 60 * ms
 
-func (c *get) admit(g *Gateway) (final bool, err error) {
+func (c *get) admit(g *Gateway) (final bool, err error) { //nolint:unparam // every command has this signature
 	op := c.Op
 	if _, held := errors.AsType[notArrivedError](op.heldFor); held {
 		op.floorWaited = g.env.Mono - op.since - op.Waited
