@@ -22,4 +22,6 @@ Each is one run of 3 s, with three nodes and the load on four cores of a busy ma
 
 **What is left.** Plain `SET`s do most of their work after they have waited for replicas, out of turn, and a script is never interrupted. `streams_of_writes_delay_a_read.py` still fails. Connections with little input each, as in `flood_of_uncoverable_tokens.py`, look like any other caller. That took 13 ms before and 46 after, in one run of each.
 
+**Tried since.** A busy connection joined the line again each time that it had waited for replicas. Beside 200 pipelines of 1,000 `SET`s, the slowest `WP.GET` took 202 to 1,240 ms, against 249 to 1,185 without it, in three runs of each on a saturated machine. So it was not kept.
+
 **Test.** `TestInACrowdOnlyBusyConnectionsWaitInLine`.

@@ -8,7 +8,7 @@ A model took up the known bugs of memory, disk and freezes. These three had a fi
 | [An empty cache gives `OOM`](old-keys-that-expired-together.md) after long keys have ended. | Refusing only if four times the scratch file's real size also passed the budget. | It changed nothing in the test. Keys of 4 KiB take twice their size in the archive, and three times during a merge: 253 MiB for 84. So the disk is nearer its bound than the old guess had it. |
 | An entry keeps its whole frame in memory, which may be why a node passes its limit in a healing. | Giving each entry its own copy. | `TestAnEntryHoldsNoMoreThanItCounts` passed, and a small frame decoded as fast, with 6 allocations for 4. It was later measured in a healing of two regions with 128 MiB and 195,000 keys, twice each. The largest process had 196 and 197 MiB without it, and 193 and 196 with it, where the manual allows 260. So that healing showed neither the bug nor a gain. Logs that are thinned already copy the entries that they keep. |
 
-These were only read, and nothing was built.
+These were only read then. Each has [since been fixed or tried](the-bounds-row-by-row.md).
 
 | bug | what a fix needs | expected failure |
 | --- | --- | --- |

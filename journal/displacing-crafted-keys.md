@@ -58,7 +58,7 @@ The ordinary keys show that the machine was slower in the first run, so the chan
 
 ## What is left
 
-- Other regions' entries that wait on disk still go by the public hash, so looking up a crafted key there reads all that share it.
+- Other regions' entries that wait on disk still go by the public hash, so looking up a crafted key there reads all that share it. `TestALookupReadsNoOtherKeyWithItsHash` is expected to fail: among 20,000, one lookup read 10 MB. No fix was built.
 
 [Listings and tombstones](a-page-of-crafted-keys.md) were mended later.
 

@@ -15,3 +15,14 @@
 **Test.** `TestWritesAreRefusedOnceTombstonesFillTheirPartOfTheDisk`.
 
 **Cost.** Availability: the run above now has more than half of its writes refused, even on a disk with room. A larger `memory-limit` raises the allowance.
+
+## Two tries at what is left
+
+Both ran once in the simulator, and neither was kept.
+
+| tried | disk | outcome |
+| --- | --- | --- |
+| A node that evicts counts its tombstones too. | 200 MiB for 539, where 248 is the bound | Writes got `OOM` after 8,631 of 23,162 keys, and such a node promises to refuse none. |
+| Tombstones of keys that lived over a minute count three times. The bound's fixed part was left out. | 102 MiB for 112, where 96 is the bound | It still passed the bound, and writes got `OOM` with a quarter of the keys still to come. |
+
+A node that evicts may miss any key. So it could replace its oldest tombstones by one time, and evict at once whatever arrives with a lower version. Fills, decided values and copies to nodes that do not evict would all have to know of that time. It was not built.
