@@ -17,7 +17,7 @@ Once the write has settled, the note of the crossing is all that has the result.
 
 Only the last was built. The journal has each change of a crossing, in the batch of the record that caused it. Checkpoints and planned restarts write those that are open. A copy sends a key's crossing ahead of its record, and a replica takes notes in every phase.
 
-A crossing also holds its replica's stable time back. So no tombstone is purged under it, and other regions know from that time when the home has finished. They no longer guess how long it needs.
+A crossing also holds the home's stable time back. So no tombstone is purged under it, and other regions know from that time when the home has finished. They no longer guess how long it needs.
 
 ## Two deletes
 
@@ -68,3 +68,11 @@ A tombstone has the time at which that copy was logged, and a later copy was not
 ## A note that outlived its mend
 
 If the key's last record was a tombstone that had moved to disk, the note stayed for 30 s, and the home read the disk for it in every tick. Seed 312013687 of 51010681, with scopes and decisions, showed that as memory which was not given back. Tending now looks on disk. `TestACrossingEndsThoughItsMendHasMovedToDisk` shows it.
+
+## Two regions that waited for each other
+
+At first a crossing held the stable time back in every region. An independent model swapped two homes just after a cut. Each region then had notes that the other lacked, neither stable time moved, and thousands of keys differed for good. Now only the home's notes hold it, and the wait begins again when a home moves. `TestOnlyTheHomesCrossingsHoldItsStableTimeBack` shows that.
+
+The regions' notes had differed since a delete and a later message had settled together in one of them. The delete then passed for a write that was right to replace the result. It is now judged by its dots, or by its version if a history has merged those. `TestDecisionsOutlastADeleteAndAMessageThatHaveSettledTogether` shows that.
+
+A loss in any region ends the crossings from before it, which was suspected of losing holds. A story that destroyed the other region amid 10,000 mends lost none.

@@ -39,3 +39,28 @@ If the overruled write is a delete from before the value's creation, nothing is 
 **Tried:** the last. A result that was written above a message said how far it had read, and the home made a lower write again as a new result. That cured both seeds and the story, and 12,000 schedules showed no wrong answer. But an independent model then had a `SET` come back for good after its own session had deleted or replaced it, or lose its TTL, for 21 to 40 of 40 keys and with no fault. The write had been given a version above writes that followed it. Putting that right needs every write between the two versions, which a key's record does not keep. It was taken out.
 
 `TestAWriteBelowAnOverruledMessageIsNotLost` is expected to fail.
+
+## A set that commits after a cut
+
+A replica logs a `SET` and is cut off from its peers. Its client gives up, the peers grant a hold, and the `SET` commits at the healing.
+
+**Tried:** a write that commits over 100 ms after it was logged was overruled as a message's is. That cured the story. But it lost two acknowledged writes that are kept today, in every timing: one that was only slow, and one whose client sent it again after the mend. The first could be refused. The second has the same version, and so lies [below the mend](#a-write-below-an-overruled-message).
+
+The replica cannot withdraw the entry either. After a silent cut, TCP delivers it before any word from the peers.
+
+`TestASetThatCommitsAfterACutLeavesALaterHold` is expected to fail.
+
+## Why each node asks once
+
+A late write with an ID gets `TRYAGAIN` from each node that its client tries. The promise was that the same ID makes the same write on any node. Take two histories, in which a decision follows the ID:
+
+1. The client sends the write to one node, is asked for it again, and sends it to a second.
+2. The client sends it to both, as any hedge or retry does. The network holds both copies until the client has given up and made that decision itself.
+
+The network can deliver the second history's copies at the very times of the first, and they have the same bytes. So the second node acts alike in both, whatever the nodes tell each other. If it makes the write, the second history loses an acknowledged decision. The same argument, with one node, rules out never asking. Only a client that quotes the request could tell the two apart, and no released client does.
+
+So the simulator's oracle must allow that request. It now does so only for a call with its client's own ID that could undo a change. For a blind write, that change must be a decision.
+
+## A message's decision and a recovery
+
+A recovery that drops a shard's older values goes by their dates, and a message's decision has the date of its stamp. So one that was stamped before the loss is dropped, as that message's `SET` would be. `TestALossHidesAResultByItsDate` has the rule. The shard's decisions halt then, so no hold is granted again without the operator's word. This was settled by reading, and no story shows it.

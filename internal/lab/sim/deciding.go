@@ -317,7 +317,7 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 	switch err := op.Err; {
 	case errors.Is(err, gateway.ErrStale) && op.FixedVersion && w.outdated(op):
 		w.count("messages refused for a later write")
-	case errors.Is(err, gateway.ErrResend) && w.isLate(op) && began <= cmp.Or(e.askedAt[m], stamp.Never):
+	case errors.Is(err, gateway.ErrResend) && w.isLate(op, e.op.Value) && began <= cmp.Or(e.askedAt[m], stamp.Never):
 		if e.askedAt == nil {
 			e.askedAt = map[*machine]stamp.Time{}
 		}
@@ -339,9 +339,20 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 	}
 }
 
-// isLate reports whether a call's ID is over 100 ms old, and one of its keys has changed since.
-func (w *world) isLate(op *gateway.Op) bool {
-	return op.ID.Time < w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat && w.outdated(op)
+// isLate reports whether a call's ID is over 100 ms old, and it would undo a change of one of its keys since.
+// Only a write with an ID of its client's can be that. Only a decision's result can be a blind write's reason.
+func (w *world) isLate(op *gateway.Op, command []byte) bool {
+	if op.ID.Time == 0 || op.FixedVersion || op.ID.Time >= w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat {
+		return false
+	}
+	version := cmp.Or(op.Version(), op.ID)
+	undone := func(ch change) bool { return version.Less(ch.dated) }
+	if op.Kind == gateway.Decide {
+		undone = func(ch change) bool {
+			return keycmd.Writes(command) && (version.Less(ch.written) || version.Less(ch.dated) || version.Less(ch.retimed))
+		}
+	}
+	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return slices.ContainsFunc(w.custody.changes[string(key)], undone) })
 }
 
 // outdated reports whether some journal has a write or a decision of one of a call's keys that counts as later.

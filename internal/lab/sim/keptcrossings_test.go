@@ -242,3 +242,24 @@ func TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem(t *testing.T) {
 		w.expectSeat("held")
 	})
 }
+
+func TestDecisionsOutlastADeleteAndAMessageThatHaveSettledTogether(t *testing.T) {
+	for name, moves := range map[string]bool{"the home stays": false, "the home moves": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.LogBytes = 1 }, func(w *world) {
+				home, far := w.regions[0][0], w.regions[1][0]
+				w.runFor(100 * ms)
+				w.part(w.regions[0], w.regions[1], second)
+				w.insist(far, w.seatOp(gateway.Del, nil))
+				w.runFor(ms)
+				w.insist(far, asStep(blindWrites["a set"], w.stampAt(far), 0))
+				w.runFor(10 * ms)
+				held := w.insist(home, w.seatDecision("SET", "held", "NX"))
+				if w.runFor(second); moves {
+					w.changeHomes(topology.HomeChange{Do: topology.SetHome, Region: 1})
+				}
+				w.expectHeldThroughout(held, w.machines)
+			})
+		})
+	}
+}

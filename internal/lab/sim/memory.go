@@ -90,24 +90,9 @@ func (m *machine) tendMemory() {
 	if m.node.CheckpointWanted() && !m.disk.checkpointing {
 		m.w.after(0, m.checkpoint)
 	}
-	m.noteEvictionsByDecisions()
 	if w := m.w; w.squeezes && m.arenas.LiveBytes() > w.memory*9/8 {
 		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arenas.LiveBytes(), w.memory)
 	}
-}
-
-// noteEvictionsByDecisions takes decisions for a flood, once they have made a node evict. The node's word is
-// not enough: entries take about four times the room that they have in its journal, so that must be long too.
-func (m *machine) noteEvictionsByDecisions() {
-	w := m.w
-	if !w.evict || !w.opts.Decisions || w.history.Evicting || m.node.Status().Counters.Evictions == 0 {
-		return
-	}
-	var journalled int64
-	for _, batch := range m.disk.batches {
-		journalled += int64(len(batch))
-	}
-	w.history.Evicting = journalled > w.memory/8
 }
 
 // removeFillers deletes them all from a sound cluster, and checks that every node gets

@@ -15,7 +15,7 @@ import (
 const (
 	// crossingsPerTick bounds the work of tending them. Each may take a read of the disk, in every shard.
 	crossingsPerTick = 16
-	// A crossing holds its replica's stable time back. Once the home's has passed it, the home has mended it or let the write
+	// A crossing holds the home's stable time back. Once that has passed it, the home has mended it or let the write
 	// stand, and others wait only for mendWithin. The home's own replicas try for keepMending, and mendEach more for each that they have.
 	mendWithin, mendEach, keepMending = 100 * ms, ms / 2, 30 * stamp.Second
 )
@@ -91,11 +91,15 @@ func (s *decisions) tendCrossing(result *mvcc.Entry, wait *mvcc.Wait, mended boo
 	if s.lastLoss() > wait.Since { // the result may be gone
 		return false
 	}
-	if mended { // a view from before the mend needs it until the horizon has passed
-		return true
-	}
 	key := result.Key
 	home := s.env.Scopes.HomeOf(key, s.env.Map).Region
+	if wait.From == 0 || wait.Home != home { // a new home's stable time may have passed Since already
+		wait.Home, wait.From, wait.Until = home, s.env.Now, 0
+	}
+	// Only the home's hold the stable time back, or two regions could wait for each other.
+	if wait.Abroad = home != s.home; mended { // a view from before the mend needs it until the horizon has passed
+		return true
+	}
 	had, heard, patience := s.settled, s.settled, mendWithin
 	switch {
 	case s.decider.MayMend(key) && result.Version.Time > s.decider.LostAt():
@@ -104,7 +108,7 @@ func (s *decisions) tendCrossing(result *mvcc.Entry, wait *mvcc.Wait, mended boo
 	case home != s.home && s.env.Map.Live(home):
 		had, heard = s.origins[home].far.Stable, s.watermark[home]
 	}
-	if wait.Until == 0 && had > wait.Since {
+	if wait.Until == 0 && had > wait.From {
 		wait.Until = s.env.Now + patience
 	}
 	return wait.Until == 0 || heard < wait.Until

@@ -47,6 +47,11 @@ type Wait struct {
 	Since, Until stamp.Time
 	// Stable is a time through which the replica had settled every write before that record came.
 	Stable stamp.Time
+	// The rest is for the caller of Tend. Home is the region that it has waited for from a time on, if that is not zero.
+	// Abroad says that this is another, and the crossing then does not count in the Stable of all.
+	Home   stamp.Region
+	From   stamp.Time
+	Abroad bool
 }
 
 // KeptResult is one result of a crossing.
@@ -70,7 +75,9 @@ func (k *KeptResult) meet(r *Record) {
 	}
 	switch h := historyOf(r); {
 	case r.Flags&Filled != 0 || h.ofMessage:
-		k.giveWayTo(h.ordinary)
+		if k.giveWayTo(h.valued); h.ordinaryLoggedAt() >= DatesOf(&k.Record).Created.Time {
+			k.giveWayTo(h.ordinary) // even if it is a delete
+		}
 	case k.overrules(r), r.Flags == Dead && r.Version.Less(k.Highest):
 		// The deletes that it has replaced fit in ahead of it.
 		if k.giveWayTo(h.valued); k.Highest.Less(r.Version) {
@@ -116,7 +123,7 @@ func (c *Crossings) Concern(r *Record) bool {
 	return Decided(r) || c.latest != 0 && (len(r.History) > 0 || c.Any() || r.Flags == Dead && r.Expires < c.latest)
 }
 
-// Stable returns a time that is at or below the Stable of each.
+// Stable returns a time that is at or below the Stable of each, but for those that Tend has found Abroad.
 func (c *Crossings) Stable() stamp.Time {
 	if !c.Any() {
 		return stamp.Never
@@ -364,7 +371,10 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 			delete(c.byKey, name)
 			c.tell(x, KeptResult{Entry: &Entry{Key: last.Key}})
 		} else {
-			c.turns, c.passing = append(c.turns, name), min(c.passing, x.Stable)
+			c.turns = append(c.turns, name)
+			if !x.Abroad {
+				c.setWait(x, x.Wait)
+			}
 		}
 		if c.left--; c.left == 0 {
 			c.stable = c.passing

@@ -53,3 +53,22 @@ func (h *history) readValued(data []byte) []byte {
 func endsWithValued(data []byte) bool {
 	return len(data) == 1 || len(data) == 1+versionBytes && data[0] == valuedFollows
 }
+
+// ordinaryLoggedAt returns about when the highest ordinary write was first logged. Its version stands in for dots that are gone.
+func (h *history) ordinaryLoggedAt() stamp.Time {
+	var dots stamp.Dots
+	switch h.ordinary {
+	case h.write:
+		dots = h.own
+	case h.prior:
+		dots = h.priorDots
+	}
+	if dots.Empty() {
+		return h.ordinary.Time
+	}
+	first := stamp.Never
+	for _, at := range dots.All() {
+		first = min(first, at)
+	}
+	return first
+}
