@@ -59,3 +59,5 @@ About 20,000 schedules were run just before c93ea9b3, 2,470 of them disasters wi
 | 210007155 | `-scopes` | A row has the deadline that its twin was given. That looks like one of [the oracle's three](#the-oracles-three). |
 | 210003529 | `-scopes`, and both | A plain `DEL` is refused needlessly. |
 | 210002556, 210003870 | both | The same. |
+
+The first three are [fixed](crossings-that-were-forgotten.md). Seed 210007155 is the oracle's mistake of 77004545 again. The second fill's miss had a cut from before the first fill, and only its session's latest write was later. So the two were twins, and the change of TTL held for both.
