@@ -42,6 +42,16 @@ So a full cache that takes ordinary writes would never have had a backup again, 
 
 An independent model testing this change renewed one key's TTL 10,000 times during an export. A `DBSIZE` then held the node for 2.5 s. A lookup walks through every unsettled change of its key's TTL, and the count made one lookup for each. A freeze now gives way at 2,048 such changes, and a shard with many unsettled entries is [counted in pages](what-a-delete-counts.md#dbsize). `TestAFreezeGivesWayToManyChangesOfOneTTL` shows the first.
 
+## More from the same model
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An export lacked 135 of 200 keys whose TTLs were renewed while it ran. | A value was freed 2 s after its old deadline, on the assumption that a horizon which stands still serves no read. | Under a freeze it stays. A full node that has anything to free gives the freeze up. |
+| The restart of one node lost the snapshot. | That replica had passed the view, and its refusal ended the read. | The next replica is asked. |
+| So did 200 changes of one sorted set of 2,000 members. | Each result holds the whole collection, and a shard has only its even share. | None. Beyond that share, other regions' writes would wait on disk. |
+
+`TestAFrozenViewOutlastsItsValuesDeadlines` and `TestAFrozenViewIsReadAtThePeersOfAReplicaThatRestarted` show the first two.
+
 ## Cost
 
 - Writes wait unsettled during an export, and for 5 s after it. They take up to the memory that a partition's would. Deletes free nothing meanwhile, and a retirement waits.

@@ -11,9 +11,10 @@ import (
 
 func TestRowsOutlastsAPageThatComesAfterItsLoopHasEnded(t *testing.T) {
 	pages := 0
-	for range Rows(func(sink Sink) error { return errors.Join(sink([]Row{{}}), sink([]Row{{}})) }) {
-		pages++
-		break
+	for _, err := range Rows(func(sink Sink) error { return errors.Join(sink([]Row{{}}), sink([]Row{{}})) }) {
+		if pages++; err == nil {
+			break
+		}
 	}
 	if pages != 1 {
 		t.Errorf("%d rows came", pages)

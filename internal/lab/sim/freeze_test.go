@@ -51,6 +51,21 @@ func TestAFreezeKeepsItsViewAtEveryReplicaUntilItLapses(t *testing.T) {
 	})
 }
 
+func TestAFrozenViewOutlastsItsValuesDeadlines(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		start := w.must(m, "login", gateway.Op{Kind: gateway.Set, Value: []byte("ada"), TTL: 500 * ms}).Token
+		view := w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
+		w.must(m, "login", gateway.Op{Kind: gateway.Expire, Plain: true, TTL: hour})
+		w.runFor(4 * second)
+		for _, m := range w.machines {
+			if read := w.readExactly(m, "login", view); read.Err != nil || !read.Results[0].Found {
+				w.failf("%v lacks the value: %v", m, read.Err)
+			}
+		}
+	})
+}
+
 // Each lookup of the key walks through all of them.
 func TestAFreezeGivesWayToManyChangesOfOneTTL(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {

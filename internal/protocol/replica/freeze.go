@@ -46,6 +46,8 @@ func (s *upkeep) nextHorizon() *stamp.Vector {
 	}
 	_, entries, bytes := s.store.Sizes()
 	costly := entries > maxFrozenEntries || bytes > max(s.env.UnsettledBytes, s.env.LentBytes) || s.store.LongestWalk() > maxFrozenWalk
+	// Neither a delete nor an expiry frees anything meanwhile.
+	costly = costly || s.env.Full && entries+s.store.Expiring() > 0
 	s.freezes = slices.DeleteFunc(s.freezes, func(f freeze) bool { return costly || f.until < s.env.Mono })
 	next := s.floors[1]
 	if len(s.freezes) > 0 {
