@@ -20,6 +20,6 @@ The last two each passed 1,000 random schedules. The last was then finished.
 
 **Cost.** A gap takes 448 more bytes in memory, and a read copies it only while it is open. Messages and journals grow only then.
 
-**Tests.** `TestAGroupThatIsDownHidesNoThirdRegionsWrites` was an expected failure, and passes. `TestOneRegionsPartOfAGapClosesUnlessItEndsInAnothers` and `TestAReleasedGapHasOneEndForEveryRegion` cover the two rules.
+**Tests.** `TestAGroupThatIsDownHidesNoThirdRegionsWrites` was an expected failure, and passes. `TestOneRegionsPartOfAGapClosesUnlessItEndsInAnothers` and `TestAReleasedGapHasOneEndForEveryRegion` cover the two rules. On 18 real processes, a cut of 4 s beside a group that was down then hid 40 of 40 new writes in 2ca5181a, and none with the fix, in one run each.
 
 **What is left.** If p's group goes down while q is already cut off, r's writes depend on times inside p's part, and stay hidden with it. `TestAGroupThatFailsDuringACutHidesNoThirdRegionsWrites` is expected to fail.

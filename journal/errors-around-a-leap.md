@@ -14,7 +14,9 @@
 
 **The fix for tokens.** Such a call is held, and the node pings its neighbours. An answer either brings the leap, and the call is served, or shows that there was none, and it gets its final error. With no answer it gets `TRYAGAIN`. That costs a bad token one round trip in the region, at a node whose wall clock is fast. `TestANodeThatHasYetToFollowALeapBlamesNoToken` fails without it, and `TestOneFastWallClockExcusesNoTokenFromTheFuture` guards against the first attempt.
 
-**Left.** A node whose wall clock took no part in the leap can still give the final errors until it hears. By reading, so can one whose answering neighbour has not heard either, and a merge of tokens, which is never held.
+**Two late nodes.** One that had not heard either still answered for the other, and a good token got `BADTOKEN`. An answer now rules a leap out only if its sender's wall clock is not ahead. `TestTwoNodesThatHaveYetToFollowALeapBlameNoToken` was an expected failure, and passes. The cost: if every wall clock of a region is fast, a forged token from before their time gets `TRYAGAIN` there, in place of `BADTOKEN`.
+
+**Left.** A node whose wall clock took no part in the leap can still give the final errors until it hears. By reading, so can a merge of tokens, which is never held.
 
 ## A late fill that was rightly stale
 

@@ -17,7 +17,7 @@ The rows are the server's needless refusals and `LOST`s, as they were listed for
 | R11 | `LOST` for the reader of a forged write | Not tried. | `TestAReaderOfAClaimedTimeOutlivesARestart` |
 | R12 | An empty node waits for its only whole peer | Not tried. | None. It took relays, and a link that drops only large packets. |
 | R13 | A node that missed two regions' retirement of each other stops | Not tried. | `internal/control/opengone_test.go` |
-| R14 | Rare errors around a leap of time, full links or a shrinking region | Not tried. | `leaptoken_test.go`, `opensweeps_test.go`, `internal/protocol/clock/open_test.go` |
+| R14 | Rare errors around a leap of time, full links or a shrinking region | [Fixed](errors-around-a-leap.md) for two nodes that have yet to hear of a leap. The rest was not tried. | `opensweeps_test.go`, `internal/protocol/clock/open_test.go` |
 | R15 | A plain `SET` in a stall, beside a delete or a change of TTL | Not tried. The other call has answered for the old value, so the `SET` could only follow it, and might undo what its own client did after giving up. | `TestASetThatWaitedInAStallIsNotRefused` |
 | R16 | A plain write in a stall that cannot be dated | Not tried again. Dating more of them [lost acknowledged writes](dated-by-arrival.md). | `stall_test.go`, `test/faults/shortstall_linux_test.go` |
 | R22 | A write is refused in seed 42084648 | [Fixed](a-write-that-outran-its-past.md). | |

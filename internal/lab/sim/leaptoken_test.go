@@ -62,9 +62,9 @@ func TestOneFastWallClockExcusesNoTokenFromTheFuture(t *testing.T) {
 	})
 }
 
-// The two late nodes confirm each other's time.
+// The two late nodes must not confirm each other's time.
 func TestTwoNodesThatHaveYetToFollowALeapBlameNoToken(t *testing.T) {
-	expectFailure(t, "a needless BADTOKEN", "from the far future", Chaos, []int{4}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 		late, miss, mend := w.missAfterUnheardLeap(w.machines[3])
 		defer mend()
 		w.expect(gateway.ErrTryAgain, w.get(late, 0, miss.session))

@@ -21,7 +21,8 @@ import (
 // region. Only a version may lead, and by no more than an ID may.
 type admission struct {
 	// answeredSince is when the latest ping was sent that a node of this region has answered with cluster time.
-	answeredSince stamp.Time
+	// unleaptSince is the same for nodes whose wall clocks are not ahead, and so rule a leap out.
+	answeredSince, unleaptSince stamp.Time
 	// awaited has, for each region, the earliest time whose arrival a write waits for, or zero.
 	awaited stamp.Vector
 	// unheard has a bit for each live region that was Unheard at the last tick.
