@@ -16,4 +16,4 @@
 
 **Cost.** In such a cluster, for a minute after a restart, tickets and fills have a dot for every log, and a group's rows come from the primary.
 
-**A refounded group.** We could not make its replicas disagree in the simulator, with one or both of two regions refounded and the settled record at various replicas. `TestReplicasAgreeOnAFillAfterAnUpgradeThatRefoundsAGroup` keeps two of those stories. It was not tried with real journals of 4eca8de.
+**A refounded group.** We could not make its replicas disagree in the simulator, with one or both of two regions refounded and the settled record at various replicas. `TestReplicasAgreeOnAFillAfterAnUpgradeThatRefoundsAGroup` keeps two of those stories. Nor did they disagree on real processes. There 4eca8de's nodes were killed, lost their shared memory, and were refounded with `--only-killed`. Whichever of the three had the settled records, all gave 300 of 300 fills.

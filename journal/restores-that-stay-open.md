@@ -14,4 +14,8 @@ The shard drops its older values, and status reports it. The third replica's jou
 
 ## What did not reproduce
 
-The oracle excuses an older session that meets a write whose dependency a restore destroyed. With `excusedAfterRestore` and `revivedByRestore` both off, 750 random restores of one or two regions passed. That is too few to call the excuses needless, so they stay.
+The oracle excuses an older session that meets a write whose dependency a restore destroyed. With `excusedAfterRestore` and `revivedByRestore` both off, 750 random restores of one or two regions passed. Later 1,791 more passed, 187 of them with scopes. That is still too few to call the excuses needless, so they stay.
+
+A lost history's token was also suspected to pass within the clocks' skew of a snapshot. We took the snapshot just before the write, with `sync = "always"`, in one group, two groups and two regions, with wall clocks up to 40 ms apart. The token got `LOST` in all 180 timings.
+
+A restore outside the home reads each new row there by a decision, which deletes the key if the home has evicted it meanwhile. That takes an eviction within one round trip of the row's arrival. It did not show in two restores on real processes that overfilled an evicting home: in one, the home kept 1,659 of 3,000 rows, and the other region all. Those reads were needless under [the import's halt](a-hold-after-an-import.md), which was taken out.
