@@ -38,4 +38,6 @@ A later independent model read "abandoned" for nine keys in ten, in each of thes
 
 **Cost.** In a passing fault, a decision that its handler did not await before responding may now fail where a retry had cured it. A copy that has left, or one that still awaits a sync, can be decided late as before.
 
+A write also waited for every earlier one that awaited a sync, so a cut in one cluster held up the writes to another for 5 s. It now waits only for those of its own cluster, as `marks.test.ts` shows.
+
 **Tests.** The conformance story "a write beats the session's first call, which had no answer", `test_write_beats_an_unanswered_first_call_through_a_slower_clock`, and the last cases of `order.test.ts`.

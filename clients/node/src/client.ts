@@ -318,12 +318,12 @@ export class Client extends Decisions {
     const written = write && (keys ?? before.slice(0, 1));
     if (written) session.unanswered.passThoseOf(written);
     const patience = this.#merger.patience(quick);
-    const earlier = written && session.unanswered.leaving;
+    const earlier = written && session.unanswered.leavingFor(this.#shared);
     let [sent, id] = [[] as string[], write?.id?.text];
     if (written && !earlier && this.#merger.isReady(session)) {
       sent = session.tokens(); // it waits for no merge, so that even the caller's next statement finds it under way
     } else {
-      const left = written ? session.unanswered.awaitsSync() : undefined;
+      const left = written ? session.unanswered.awaitsSync(this.#shared) : undefined;
       // A decision takes its place when it is decided, whatever its ID.
       const stampedId = written && !id && name !== "WP.DO" ? session.unanswered.hold(this.#shared) : undefined;
       try {

@@ -22,6 +22,8 @@ const timeOf = (body: Buffer) => body.readBigUInt64LE(4) >> 8n;
 
 const latest = (times: bigint[]) => times.reduce((a, b) => (a > b ? a : b));
 
+const clusterOf = (home: Home | undefined) => (home?.severalClusters ? home.region.cluster : undefined);
+
 interface Sent {
   write: Write;
   isDecision?: boolean;
@@ -54,17 +56,32 @@ export class Unanswered {
   /** The time of the token that it last made for each cluster and era. The next takes that one's place. */
   readonly #passed = new Map<string, bigint>();
 
-  /** Resolves once the writes that are waiting for a sync have left or failed. Only then do they have versions to pass. */
-  leaving: Promise<unknown> | undefined;
+  /** `leaving`, for each cluster. */
+  readonly #leaving = new Map<number | undefined, Promise<unknown>>();
 
   constructor(private readonly session: Session) {}
 
+  /** Resolves once the writes that are waiting for a sync have left or failed. Only then do they have versions to pass. */
+  get leaving(): Promise<unknown> | undefined {
+    return this.leavingFor(undefined);
+  }
+
+  /** The same, but for those that are known to go to other clusters. */
+  leavingFor(home: Home | undefined): Promise<unknown> | undefined {
+    if (this.#leaving.size === 0) return undefined;
+    const own = clusterOf(home);
+    const waits = [...this.#leaving].filter(([cluster]) => own === undefined || (cluster ?? own) === own).map(([, left]) => left);
+    return waits.length > 1 ? Promise.all(waits) : waits[0];
+  }
+
   /** Counts a write in `leaving` until the call that this returns. */
-  awaitsSync(): () => void {
+  awaitsSync(home: Home): () => void {
     let left!: () => void;
-    const all: Promise<unknown> = (this.leaving = Promise.all([this.leaving, new Promise<void>((resolve) => (left = resolve))]).then(() => {
-      if (this.leaving === all) this.leaving = undefined;
-    }));
+    const cluster = clusterOf(home);
+    const all: Promise<unknown> = Promise.all([this.#leaving.get(cluster), new Promise<void>((resolve) => (left = resolve))]).then(() => {
+      if (this.#leaving.get(cluster) === all) this.#leaving.delete(cluster);
+    });
+    this.#leaving.set(cluster, all);
     return left;
   }
 

@@ -128,6 +128,23 @@ test("another cluster's outage ends only the streams of sessions that use it", a
   await assert.rejects(async () => outlet.cover(), { code: "UNAVAILABLE" });
 });
 
+test("a write waits for no write that awaits a sync in another cluster", async (t) => {
+  const connect = () => Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, severalClusters: true, timeoutMs: 60_000 });
+  const [other, used, healed] = [await connect(), await connect(), signal()];
+  t.after(() => (other.close(), used.close()));
+  const cut = Reflect.get(other, "region") as Backend;
+  Object.defineProperties(cut, { mark: { value: "open-0000000101" }, cluster: { value: 1 } });
+  t.mock.method(cut, "run", () => healed.promise.then(() => Promise.reject(new WaypointError("UNAVAILABLE", "the cluster is cut"))));
+  const session = Session.import("new.open-0000000102");
+  const waiting = other.using(session).set("behind a cut", "v");
+  const sends = t.mock.method(Reflect.get(used, "region") as Backend, "run");
+  const write = used.using(session).set("beside a cut", "v");
+  const sent = sends.mock.calls.map((call) => call.arguments[0]);
+  healed.resolve();
+  await Promise.all([write, assert.rejects(waiting, { code: "UNAVAILABLE" })]);
+  assert.deepEqual(sent, ["WP.SET"]);
+});
+
 // Reading a stream that ends with its connection gives a session that mark.
 test("with several clusters, a stream outlasts a mark for every region", async (t) => {
   const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, severalClusters: true });
