@@ -10,6 +10,6 @@ Those lost their lease, so an 8 s loader still ran 181 times for one key. A hold
 
 The first fix had a region wait from the lower region's fill. But that region loads again only once its fill is cancelled, which can be a whole load later. If the regions began at different moments, their loads went on overlapping. The wait now counts from the last fill of the clash. Only regions that took part in it are waited for, or two that waited for an idle third would begin together. `TestRacingFillsEndWithARowCached` staggers three regions, and with 8 s loaders ends after 5 loads. Under the first rule it had made 10, and no row was cached.
 
-A replica can time only the fill that it shows, so it allows the lower region twice that and a second. A region that is slower still is overtaken again. Timing the whole run of earlier fills would cover that, but by our reasoning could make a fast, often deleted key wait for many seconds, so it was not built.
+A replica can time only the fill that it shows, so it allows the lower region twice that and a second. A region that is slower still is overtaken again. With loads of 4 s and 200 ms, and the quick region beginning 2.9 s late, the simulator made 15 loads in 41 s. We built a wait that also goes by the gap between a region's last two fills. That ended after 5 loads. But for a key that loads in 10 ms and is deleted every 6 s, callers then waited 26 s after a clash, where they had waited 1 s. A replica cannot tell that gap from a slow load, so it was not kept. `TestFillsOfASlowRegionAndAQuickOneSoonEnd` is expected to fail.
 
 With its cores stalled, a Python holder of a 6 s load lost its 500 ms lease again and again, and 20 callers made 7 loads. A renewal now lasts as long as the lease has been held, from 500 ms to 2 s. An option for the term would have helped only those who set it.

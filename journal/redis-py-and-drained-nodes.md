@@ -25,4 +25,6 @@ A node comes first for a third of the slots at most. So a connection whose first
 
 ## What is left
 
-A client that makes no call between the drain and the stop learns nothing, and no server could tell it. Nor does one whose connections have each used under 20 slots, or one older than 5.0, which gives no name. node-redis heeds only `MOVED`, so it still takes 5 s to leave a node that has stopped.
+A client that makes no call between the drain and the stop learns nothing, and no server could tell it. `TestAnIdleRedisPyOutlivesEveryNodeThatItKnew` is expected to fail.
+
+One whose connections have each used under 20 slots sends what a plain client with those keys does, which the node must go on serving. One older than 5.0 gives no name, so it could be moved only by `CLUSTERDOWN`, on which it [makes writes twice](what-stock-clients-send-again.md#what-no-node-can-mend). node-redis heeds only `MOVED`, which Waypoint promises never to send, so it still takes 5 s to leave a node that has stopped.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -23,24 +24,22 @@ func turnedAwayTwice(s *stage) {
 	s.want("ok", cache, s.set("k", "v"))
 	refusals.Store(1)
 	s.want("v", cache, s.get("k"))
-	const reads, plenty = 40, 1000
+	const reads, plenty, leastSilence = 40, 1000, 2 * time.Millisecond
 	refusals.Store(plenty)
-	var retried int
-	var sent []int
+	var retried, total int
+	var sent, excused []int
 	for i := range reads {
-		key := strconv.Itoa(i)
+		key, began := strconv.Itoa(i), time.Now()
 		s.want("!TURNEDAWAY", cache, s.get(key))
-		tried := count("WP.GET", key)
-		retried, sent = retried+tried.onOneConnection, append(sent, tried.onAll)
+		silences, tried := int(time.Since(began)/leastSilence), count("WP.GET", key)
+		retried, total, sent = retried+tried.onOneConnection, total+tried.onAll, append(sent, tried.onAll)
+		excused = append(excused, min(max(tried.onAll-3, 0), silences))
 	}
-	// One stall can add many copies to the read that it hits, so a few count as if each had one.
+	// One stall can add many copies to the read that it hits, but each takes a silence of its own.
 	const stalls = 4
-	slices.Sort(sent)
-	total := 0
-	for i, times := range sent {
-		if total += times; i >= reads-stalls {
-			total -= max(times-3, 0)
-		}
+	slices.Sort(excused)
+	for _, copies := range excused[reads-stalls:] {
+		total -= copies
 	}
 	if max(retried, total) > reads*5/2 {
 		s.Errorf("the reads were sent %v times, want twice each", sent)

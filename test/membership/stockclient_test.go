@@ -3,6 +3,7 @@ package membership
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -11,14 +12,20 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-// The client has its default settings, so it knows only the nodes in the slots that it last read.
-func TestRedisPyOutlivesEveryNodeThatItKnew(t *testing.T) {
-	python, r := devtest.InstallPython(t), start(t, 3)
-	cmd := python.Command("testdata/cluster_client.py", r.Node("us-east-1").Addr)
+// runPython starts a program that answers each line of its input with one of its own.
+func runPython(t *testing.T, args ...string) (io.Writer, *bufio.Scanner) {
+	cmd := devtest.InstallPython(t).Command(args...)
 	cmd.Stderr = t.Output()
 	in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
-	r.must(cmd.Start())
+	testutil.NoError(t, cmd.Start())
 	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	return in, lines
+}
+
+// The client has its default settings, so it knows only the nodes in the slots that it last read.
+func TestRedisPyOutlivesEveryNodeThatItKnew(t *testing.T) {
+	r := start(t, 3)
+	in, lines := runPython(t, "testdata/cluster_client.py", r.Node("us-east-1").Addr)
 	// The client's answer names the nodes that it knows.
 	works := func(when, unlike string) (answer string) {
 		t.Helper()
@@ -46,13 +53,9 @@ func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
 	for _, name := range []string{"pipelines cut", "pipelines drain", "tasks cut", "tasks drain"} {
 		t.Run(name, func(t *testing.T) {
 			program, fault, _ := strings.Cut(name, " ")
-			python, r := devtest.InstallPython(t), start(t, 3)
+			r := start(t, 3)
 			victim := r.Node("us-east-1")
-			cmd := python.Command("testdata/cluster_"+program+".py", victim.Addr)
-			cmd.Stderr = t.Output()
-			in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
-			r.must(cmd.Start())
-			t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+			in, lines := runPython(t, "testdata/cluster_"+program+".py", victim.Addr)
 			worksUntil := func(what string, usesVictim bool) {
 				t.Helper()
 				testutil.Eventually(t, "redis-py "+what, func() bool {
@@ -75,13 +78,9 @@ func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
 }
 
 func TestPipelinesOfRedisPyWithNoNameCountOnce(t *testing.T) {
-	python, r := devtest.InstallPython(t), start(t, 3)
+	r := start(t, 3)
 	victim := r.Node("us-east-1")
-	cmd := python.Command("testdata/cluster_pipelines.py", victim.Addr, "unnamed")
-	cmd.Stderr = t.Output()
-	in, lines := testutil.Must(cmd.StdinPipe()), bufio.NewScanner(testutil.Must(cmd.StdoutPipe()))
-	r.must(cmd.Start())
-	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	in, lines := runPython(t, "testdata/cluster_pipelines.py", victim.Addr, "unnamed")
 	counts := func(outcome string) bool {
 		if _, err := fmt.Fprintln(in); err != nil || !lines.Scan() {
 			t.Fatal("redis-py gave up")
@@ -97,4 +96,21 @@ func TestPipelinesOfRedisPyWithNoNameCountOnce(t *testing.T) {
 	twice := counts("twice")
 	t.Log(lines.Text())
 	testutil.ExpectFailure(t, twice, "it cannot be told from ioredis, so it gets MASTERDOWN")
+}
+
+func TestAnIdleRedisPyOutlivesEveryNodeThatItKnew(t *testing.T) {
+	r := start(t, 3)
+	in, lines := runPython(t, "testdata/cluster_client.py", r.Node("us-east-1").Addr)
+	works := func() bool {
+		_, err := fmt.Fprintln(in)
+		return err == nil && lines.Scan() && strings.HasPrefix(lines.Text(), "ok")
+	}
+	testutil.Eventually(t, "redis-py works at first", works)
+	old := []string{"us-east-1", "us-east-2", "us-east-3"}
+	r.run(append([]string{"add"}, r.serve(home, 4, 6)...)...)
+	r.run(append([]string{"drain"}, old...)...)
+	for _, name := range old {
+		r.Fault("kill " + name)
+	}
+	testutil.ExpectFailure(t, !works(), "it made no call that a node could have answered with the news")
 }

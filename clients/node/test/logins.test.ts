@@ -6,7 +6,7 @@ import { createRequire } from "node:module";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { Client, expressSessions, FakeClient, middleware } from "../src/index.js";
-import { serve, signal } from "./serve.js";
+import { expectFailure, serve, signal } from "./serve.js";
 
 const session = createRequire(new URL("../../../../test/compat/clients/", import.meta.url))("express-session");
 const HOUR = 3_600_000;
@@ -175,6 +175,20 @@ test("a later request lengthens a login whose home was out of reach", async (t) 
     client.advance(days * DAY);
     assert.equal(await visit("/me"), "ada 12A");
   }
+});
+
+test("a login whose home was out of reach is lengthened without a later request", async (t) => {
+  const DAY = 24 * HOUR;
+  const { client, visit } = await site(t, {}, { "/remember": ({ session }) => ((session.cart = "12A"), (session.cookie.maxAge = 90 * DAY)) });
+  t.mock.method(process, "emitWarning", () => {});
+  const cut = t.mock.method(Client.prototype, "do", () => Promise.reject(new Error("the home is out of reach")));
+  await visit("/login");
+  await visit("/remember");
+  cut.mock.restore();
+  client.settle();
+  client.advance(31 * DAY);
+  const user = await visit("/me");
+  await expectFailure(t, "only a request tries again", { actual: "nobody" }, () => assert.equal(user, "ada 12A"));
 });
 
 test("a save that raises maxAge past 30 days does not wait for the home", async (t) => {
