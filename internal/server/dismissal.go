@@ -65,14 +65,13 @@ func (c *plainSession) endWarning(input []byte, commands uint64) {
 func (c *plainSession) dismiss(cmd *command, args [][]byte) (due bool, reply error) {
 	d := &c.dismissal
 	input := d.input
-	if d.input = nil; input == nil || d.warning != nil || c.multi != nil || c.watched != nil && (c.watched.failure == nil || cmd.name != "watch") {
-		return false, nil
-	}
+	d.input = nil
 	begins := cmd.name == "multi" || cmd.name == "watch"
-	if !(begins && d.earlier != nil || c.server.loneRefusals.has(input)) {
-		return false, nil
-	}
+	mayLeave := input != nil && d.warning == nil && c.multi == nil && (c.watched == nil || c.watched.failure != nil && cmd.name == "watch")
+	warned := mayLeave && (begins && d.earlier != nil || c.server.loneRefusals.has(input))
 	switch {
+	case !warned:
+		return false, nil
 	case c.routing.isOutdated():
 		d.warning = errDrained
 	case c.host.CutOff():
