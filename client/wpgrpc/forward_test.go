@@ -2,6 +2,7 @@ package wpgrpc_test
 
 import (
 	"context"
+	"io"
 	"strings"
 	"testing"
 
@@ -58,4 +59,19 @@ func TestUploadKeepsItsMarkPastAnInterceptor(t *testing.T) {
 	if token := <-heard; !strings.Contains(token, ".open-") {
 		t.Errorf("sent %q", token)
 	}
+}
+
+// A proxy or a tool that knows no method's kind takes each for a stream, and has the reply before the trailer.
+func TestAUnaryReplyThatIsReadAsAStreamComesWithItsToken(t *testing.T) {
+	writes := append(wpgrpc.ServerOptions(), around(func(ctx context.Context, next func() error) error {
+		sessiontest.Write(ctx, t, 1)
+		return next()
+	})...)
+	ctx := sessiontest.Begin(t)
+	stream, err := dial(t, writes, wpgrpc.DialOptions()).NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.TestService_EmptyCall_FullMethodName)
+	want(t, err, nil)
+	want(t, stream.SendMsg(&pb.Empty{}), nil)
+	want(t, stream.RecvMsg(&pb.Empty{}), nil)
+	sessiontest.Want(ctx, t, 0, 1)
+	want(t, stream.RecvMsg(&pb.Empty{}), io.EOF)
 }

@@ -43,6 +43,10 @@ func (s service) StreamingInputCall(stream pb.TestService_StreamingInputCallServ
 }
 
 func connect(t *testing.T, serverOpts []grpc.ServerOption, dialOpts []grpc.DialOption) pb.TestServiceClient {
+	return pb.NewTestServiceClient(dial(t, serverOpts, dialOpts))
+}
+
+func dial(t *testing.T, serverOpts []grpc.ServerOption, dialOpts []grpc.DialOption) *grpc.ClientConn {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	want(t, err, nil)
 	server := grpc.NewServer(serverOpts...)
@@ -52,7 +56,7 @@ func connect(t *testing.T, serverOpts []grpc.ServerOption, dialOpts []grpc.DialO
 	conn, err := grpc.NewClient(listener.Addr().String(), append(dialOpts, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	want(t, err, nil)
 	t.Cleanup(func() { _ = conn.Close() })
-	return pb.NewTestServiceClient(conn)
+	return conn
 }
 
 func want(t *testing.T, err, want error) {
