@@ -35,3 +35,17 @@ Three turns were too few to tell that from noise. The booking was timed again in
 | 51010681 | 92, 45, 50, 46, 40, 47, 43, 53 | 46 |
 
 The host held the processors back in the first turn, most of all for the older release. The newer one was slower in one turn of eight, so no fix has been shown to slow a booking.
+
+## At e6a9abc5
+
+A session's first read in a new region now [waits for the floor](sessions-that-a-cut-stranded.md), and crossings are journalled. The two were timed four times each, in the same way. The last rows are from `waypoint bench --rate 100000 --duration 10s` on three regions of three nodes. The host held the processors back in the newer one's last turn.
+
+| measure | 2ca5181a | e6a9abc5 |
+| --- | --- | --- |
+| One region: booking's p99 in ms | 57, 37, 50, 45 | 49, 48, 66, 65 |
+| Thousands of decisions a second on one counter | 246, 232, 269, 249 | 245, 237, 192, 207 |
+| Three regions: booking's p50 in ms | 7.4, 7.5, 7.6, 7.7 | 7.8, 8.2, 7.7, 16.8 |
+| Its p99 | 20, 21, 19, 20 | 33, 31, 31, 45 |
+| The p99 of a call just after a change of region | 16, 16, 17, 16 | 40, 38, 38, 36 |
+
+So the wait costs a booking about 11 ms at the 99th percentile, when one in twenty changes region. Each turn as a whole took about a tenth more processor time. No run had a wrong answer, a refusal or an aborted booking.
