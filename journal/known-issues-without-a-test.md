@@ -14,7 +14,7 @@ A model compared each sentence of the README's known issues with the tests that 
 | Copies that go on for minutes after a restore, and convergence on saturated machines | They need a long load. |
 | The disk under a lease, with `evict` or the expiries of older keys | Not written. Deletes of absent keys under a lease have a test, and so do the other two without one. |
 | An export through a stalling node or past 40 silent HTTP ports, and replicas that differ on a dispute after an upgrade | Not written. They take uneven evictions, a large region, or two releases. |
-| On Python 3.11, a thread that starts a generator as another is freed; the fakes' unstamped messages, and their workers that were not shown a later write | Not written. |
+| On Python 3.11, a thread that starts a generator as another is freed; the fakes' unstamped messages | Not written. |
 | The disk between [leases in a row](leases-in-a-row.md) | The simulator does not show it, and real processes take five minutes. |
 | A needless `STALE` for a warm of age zero | Not written. |
 | A new node whose only whole peer answers and delivers nothing | Not written. It took relays, and a link that drops only large packets. |
@@ -22,6 +22,7 @@ A model compared each sentence of the README's known issues with the tests that 
 | Second reads that are refused while a region returns in parts | One random schedule on real processes showed it, and was not reduced to a story. |
 | 400 for a browser's 150 overlapping writes, a codec that a later interceptor forces, first streams through a proxy that drops trailers, and entry points that take any token | These are by design, and ordinary tests demand the first three. |
 | Fault tests on few cores, and rare schedules | They fail by chance, and a seed replays only at its commit. |
-| A home that restarts while it mends a backlog, `BUSY` for a slow reader's decisions, and pipelines of redis-py's asyncio client | Independent models showed each on real processes. No test has been written from their scripts. |
+| A home that restarts while it mends a backlog, and `BUSY` for a slow reader's decisions | Independent models showed each on real processes. No test has been written from their scripts. |
 | A backup that is copied over a killed node's files, a kill on a file system that proves nothing, and a message against a writer with a slow clock | Not written. |
-| A Python stream under Daphne behind a task, a Django constant that has just expired in a cut, and a Node.js write behind another cluster's sync | Not written. |
+| A Django constant that has just expired in a cut, and the wait under Granian | Ordinary tests demand both waits. |
+| redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that ioredis leaves behind | The races show by chance, and CI has one version. The last two are not written. |

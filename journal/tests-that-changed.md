@@ -609,3 +609,10 @@ Four expected failures are ordinary tests, in `cutbegins_test.go` and `overtakin
 `TestUnsettledCraftedKeysShutOutNoOther` was an expected failure, and now demands that a lookup walks one key's entries. `TestKeysWithOneHashAreCrowdedOnlyUntilTheySettle` went with the refusal that it demanded.
 | `test_stream_that_is_broken_off_aborts_daphnes_connection` | Its stand-in has a server with two requests, and two more cases. | Stricter. |
 | The expected failures about Echo's error handler and a callee's fallback | Ordinary tests take their places. A new one shows a handler that had answered. | Stricter. |
+| Evictions with no flood, in the simulator's oracle | They are no longer allowed, as at 2ca5181a. So a schedule in which decisions fill a node that evicts can again be blamed, as one in 24,000 was. | The allowance covered every key for the rest of a run. |
+| The request for a resend, in the simulator's oracle | It is allowed only for a call with its client's own ID, and for a blind write only after a decision. For a decision that writes, a later decided change of TTL now counts too. | It was allowed for plain calls and messages. Seed 330011986 of 3761cfdb was asked again for such a change. |
+
+`TestTwoNodesThatHaveYetToFollowALeapBlameNoToken` was an expected failure, and is an ordinary test.
+| `turnedAwayTwice` | Each excused copy needs 2 ms of its read's time. Four reads of forty still have that excuse. | Stricter than before, though not as the first version, which a stall failed. |
+| `slowServer`, `wantReadsAt` | Unchanged: they still repeat a step, since the drivers have no fake clock. `lags.test.ts` now shows Node.js's rule for a slow server in made-up time, as Go and Python had. | Still weaker. |
+| `test_callables_result_is_stored_after_a_counter_has_ended` | It is an ordinary test. | Fixed. |
