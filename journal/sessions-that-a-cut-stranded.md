@@ -12,7 +12,7 @@
 | A far read that shows a write of the scope's other region | It waited only for the region that had answered, and now waits for every floor that is held back. A floor that has stood still for a second does not count. |
 | A session's first read in a region | It waits for the floor for up to 40 ms, which leaves it 48 ms at its replica. If a stream is overdue by then, it waits on, and is refused as it is. The session can then go back. |
 
-Holding reads had been turned down, since busy machines would refuse them. With the limit, a floor that is merely slow refuses nothing. A node that is short of CPU holds none: its reads may outlast their deadline in queues, and in seed 58300327 with `-decisions` one took 123 ms.
+Holding reads had been turned down, since busy machines would refuse them. With the limit, a floor that is merely slow refuses nothing. A node that is short of CPU holds none: its reads may outlast their deadline in queues, and in seed 58300327 with `-decisions` one took 123 ms, with a limit of 60.
 
 ## What it gains and costs
 
@@ -38,7 +38,7 @@ Every far call was also made to wait for the floor, in a scope of one region too
 
 ## What is left
 
-- A visitor beside an idle group: `TestASessionThatReadsAsACutBeginsBesideAnIdleGroupIsServedSomewhere` is expected to fail. It was also seen once under load, a second after an earlier cut had healed. Probably that had raised the stream's patience above 40 ms.
+- A visitor beside an idle group: `TestASessionThatReadsAsACutBeginsBesideAnIdleGroupIsServedSomewhere` is expected to fail. It was also seen once under load, with a limit of 60 ms, in a story of three cuts a second apart. Probably an earlier one had raised the stream's patience.
 - A visitor at a node that is short of CPU.
 - A session that has called in the region before: `TestASessionThatReturnsToAnOutsiderJustAfterACutCanGoBack`.
 - A far call to a scope of one region: `TestASessionThatMadeAFarCallJustBeforeACutIsServedAtHome`.

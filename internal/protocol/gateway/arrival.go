@@ -20,7 +20,7 @@ import (
 // reads wait only at their replicas; see requestFor.
 
 // floorWait is that part. A stream that has stopped is Late by then, unless its link is unsteady.
-const floorWait = 60 * ms
+const floorWait = 40 * ms
 
 func (c *get) admit(g *Gateway) (final bool, err error) { //nolint:unparam // every command has this signature
 	op := c.Op
