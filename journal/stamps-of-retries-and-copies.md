@@ -22,13 +22,15 @@ Another independent model found two ways past that rule. A `finally` clause rele
 | --- | --- |
 | Replay all of that key's decisions | A retry would again get True for a hold whose release was in doubt. |
 | Hold the retry's message back until the task ends | A crash in between would lose the retry. |
-| **Refuse a write of a key whose doubt has left, and let the retry's own writes end a doubt** | Chosen. The refusal is also a `Retry`, so the task is neither failed nor sent twice. |
+| Refuse a write of a key whose doubt has left | Built, and undone. An independent model showed that the refusal failed the task from `on_retry`, and that an outer handler answered it with a second retry, which booked twice. |
+| Let any decision of the retry on that key end the doubt | Built, and undone. After an `HSETNX` that stored nothing, an `HINCRBY` counted twice. |
+| **Let the retry end a doubt by replacing the whole value** | Chosen. The decision's effect is then surely gone. |
 
-A read by `do` had also ended a doubt, so the retry counted twice. It no longer does, nor does a `SET NX` that stored nothing, or the retry's decision without the message's ID.
+A read by `do` had also ended a doubt, and so had an atomic write with the key's name among its values. Neither does now.
 
-**Cost.** An increment in doubt is made again if its retry first makes another decision on that key, as an answered one always is.
+**What is left.** A retry still believes a decision that its task undid after calling `retry`, as in `finally` or `on_retry`. `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` is expected to fail. It also believes one that it has undone in part, as by `HDEL`.
 
-**Tests.** `test_task_cannot_release_a_hold_that_its_retry_will_be_told_of` and `test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it`.
+**Test.** `test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it`.
 
 ## A chord's callback took its parent's stamp
 

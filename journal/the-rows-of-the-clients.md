@@ -28,6 +28,7 @@ These were open at 2ca5181a, or were found in the fixes since. A proof is an arg
 | An `incr` after `get_or_set` raises `ValueError`. | Fixed | [here](a-default-that-was-a-fill.md#callables) | |
 | An Express login ends at 30 days. | Fixed, unless its user makes no request by then | [here](an-express-login-that-ended-at-30-days.md) | In `logins.test.ts` |
 | A Django logout loses to a fast clock. | Proof | [here](what-no-client-can-know.md) | `test_unseen_logout_on_a_slow_clock_outlasts_a_long_session` |
+| A Celery retry believes a decision that was undone. | Fixed, and an attempt that failed for a release after `retry` | [here](stamps-of-retries-and-copies.md#a-retry-believed-a-decision-that-had-been-undone) | `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` |
 | A Go gateway keeps a browser's fallback for ever. | Fixed | [here](a-fallback-with-the-same-text.md) | |
 | A large response leaves a browser a mark. | An attempt that failed | [here](a-large-response-that-marked-a-browser.md) | `TestResponseInManyPartsLeavesABrowserNoMark` |
 | With `severalClusters`, a stream is aborted, or a write waits 5 s. | A proof, and fixed | [the first](what-no-client-can-know.md), [the second](writes-with-no-version-to-pass.md#three-more-ways-in-nodejs) | In `marks.test.ts` |

@@ -8,7 +8,7 @@ from celery import Celery, chain, chord
 from celery.contrib.testing.worker import start_worker
 
 import waypoint.celery
-from waypoint import MessageId, Session, WaypointError
+from waypoint import Change, MessageId, Session, WaypointError
 from waypoint.testing import Fake
 
 cache = Fake().client
@@ -114,8 +114,10 @@ def prepare_and_count(task: Any, key: str, first: str) -> int:
     step = MessageId(task.request.headers, step=0)
     if first == "delete":
         cache.delete(key, write_id=step)
+    elif first == "atomic":
+        cache.atomic([Change(f"name of {key}", key)])
     else:
-        cache.do(key, *first.split(), write_id=None if first == "GET" else step)
+        cache.do(key, *first.split(), write_id=None if first in ("GET", "DELIFEQ 1") else step)
     try:
         with first_reply_is_lost(task):
             cache.incr(key, write_id=MessageId(task.request.headers, step=1))
@@ -304,14 +306,18 @@ def test_retry_believes_no_hold_that_its_task_has_released(lost: str) -> None:
         assert cache.do(f"count {lost}", "GET") == b"1"
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the retry's message has left before the release")
 @pytest.mark.usefixtures("fake")
-def test_task_cannot_release_a_hold_that_its_retry_will_be_told_of() -> None:
+def test_retry_believes_no_hold_that_its_task_releases_after_sending_it() -> None:
     with Session():
-        assert outcome(release_after_retry.delay("released late")) == [True, True]
+        held, holds = outcome(release_after_retry.delay("released late"))
+        assert held == holds
 
 
 @pytest.mark.usefixtures("fake")
-@pytest.mark.parametrize("first", ["DEL", "SET 0", "delete", "SET 0 NX", "GET"])
+@pytest.mark.parametrize(
+    "first", ["DEL", "SET 0", "delete", "SET 0 NX", "GET", "INCRBY 0", "DELIFEQ 1", "DELIFEQ 7", "atomic"]
+)
 def test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it(first: str) -> None:
     with Session():
         assert outcome(prepare_and_count.delay(f"prepared {first}", first)) == 1

@@ -261,11 +261,9 @@ class Commands:
         """Moves the session past the reply, and returns what follows its token."""
         session._last_client = self
         try:
-            if words[0] == "WP.DO" and not write:  # it has a message's ID
-                reply = await _undecided.decide(session, words, lambda words: self.run(words, None, patience))
+            if words[0] in WRITES and (session._doubts or not write):  # with no `write`, it has a message's ID
+                reply = await _undecided.write(session, words, lambda words: self.run(words, write, patience))
             else:
-                if session._doubts and words[0] in WRITES:
-                    _undecided.supersede(session, words)
                 reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]
             self._merger.last_token = token = token.decode()

@@ -3,6 +3,7 @@
 import hashlib
 import re
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import pairwise
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -19,18 +20,11 @@ _READS = re.compile(
 
 
 class Doubts(dict[str, str]):
-    """The ID of each, by a name for its key. A later write of that key ends the doubt, since it may undo the decision,
-    whose first reply would then mislead."""
+    """The stamp that each was sent with, by a name for its key and step."""
 
     def __init__(self) -> None:
         self.own: set[str] = set()
-        """Those that arose in this run of a task, and not in an earlier one."""
-        self.handed_over: dict[str, WaypointError] = {}
-        """Those that have left with a retry, which cannot learn of a later write. That gets the error instead."""
-
-    def check(self, name: str) -> None:
-        if name in self.handed_over:
-            raise self.handed_over[name]
+        """Those that were sent in this run of a task, and not only in an earlier one."""
 
 
 _by_stamp: WeakValueDictionary[str, Doubts] = WeakValueDictionary()
@@ -41,55 +35,69 @@ def follow(stamp: str) -> Doubts:
     return _by_stamp.setdefault(stamp, Doubts())
 
 
+async def write(session: Session, words: Sequence[Word], run: Callable[[Sequence[Word]], Awaitable[Any]]) -> Any:
+    """Runs a write. It may undo an earlier decision of its key, whose first reply would then mislead.
+
+    So it ends the doubts of this run. On its way to one of an earlier run, a retry repeats what came before that. Such
+    a write ends the doubt only if it replaces the whole value.
+    """
+    has_id = words[0] == "WP.DO" and words[3] == "ID"
+    command = words[5 if has_id else 3 :] if words[0] == "WP.DO" else ()
+    stamp, _, step = str(words[4] if has_id else "").partition("+")
+    if (doubts := _by_stamp.get(stamp)) is not None:
+        session._doubts = {other: kept for other, kept in session._doubts.items() if kept} | {stamp: doubts}
+    elif not any(session._doubts.values()):
+        return await run(words)
+    if command and isinstance(command[0], bytes) and _READS.fullmatch(command[0]):
+        return await run(words)
+    keys = tuple(map(_name_of, _keys_of(words)))
+    name = f"{keys[0]}-{step}" if doubts is not None else ""
+    _end(session, keys, but=name, earlier_runs=not command)
+    reply = await (run(words) if doubts is None else _decide(doubts, name, words, run))
+    if command and _has_replaced(command, reply[1]):
+        _end(session, keys, but="", earlier_runs=True)
+    return reply
+
+
+async def _decide(
+    doubts: Doubts, name: str, words: Sequence[Word], run: Callable[[Sequence[Word]], Awaitable[Any]]
+) -> Any:
+    """Gives `WP.DO key token ID stamp+step` the stamp of any earlier call that is in doubt."""
+    stamp, _, step = str(words[4]).partition("+")
+    earlier = doubts.get(name)
+    doubts[name] = earlier or stamp
+    doubts.own.add(name)
+    try:
+        reply = await run([*words[:4], f"{earlier or stamp}+{step}", *words[5:]])
+    except WaypointError as error:
+        if not earlier and (error._unsent or did_nothing(error)):  # a refusal says nothing of an earlier call
+            doubts.pop(name, None)
+        raise
+    doubts.pop(name, None)
+    return reply
+
+
+def _end(session: Session, keys: tuple[str, ...], but: str, earlier_runs: bool) -> None:
+    for doubts in list(session._doubts.values()):
+        for name in list(doubts):
+            if name.startswith(keys) and name != but and (earlier_runs or name in doubts.own):
+                doubts.pop(name, None)
+
+
 def _name_of(key: Word) -> str:
     return hashlib.sha256(repr(key).encode()).hexdigest()[:16]  # it travels in a header
 
 
-def supersede(session: Session, words: Sequence[Word]) -> None:
-    """Comes before a write, other than a decision with a message's ID."""
-    if words[0] == "WP.DO" and _only_reads(words[5] if words[3] == "ID" else words[3]):
-        return
-    for doubts in [doubts for doubts in session._doubts.values() if doubts]:
-        for name in map(_name_of, words[1:] if words[0] == "WP.ATOMIC" else words[1:2]):
-            doubts.check(name)
-            # As in a redelivery, a decision with an ID of its own does not undo one of an earlier run.
-            if words[0] != "WP.DO" or name in doubts.own:
-                doubts.pop(name, None)
+def _keys_of(words: Sequence[Word]) -> list[Word]:
+    if words[0] != "WP.ATOMIC":
+        return [words[1]]
+    return [key for operation, key in pairwise(words) if operation in ("SET", "DEL")]  # keys and values are bytes
 
 
-async def decide(session: Session, words: Sequence[Word], run: Callable[[Sequence[Word]], Awaitable[Any]]) -> Any:
-    """Runs `WP.DO key token ID stamp+step ...`, with the ID of any earlier call of that step that is in doubt."""
-    stamp, _, step = str(words[4]).partition("+")
-    doubts, name = _by_stamp.get(stamp), _name_of(words[1])
-    if doubts is None or _only_reads(words[5]):
-        supersede(session, words)
-        return await run(words)
-    session._doubts = {other: kept for other, kept in session._doubts.items() if kept} | {stamp: doubts}
-    doubts.check(name)
-    earlier = doubts.get(name, "")
-    again = earlier.partition("+")[2] == step
-    doubts[name] = write_id = earlier if again else str(words[4])
-    doubts.own.add(name)
-
-    def settle(changed: bool) -> None:
-        if earlier and not again and not changed:
-            doubts[name] = earlier
-        else:
-            doubts.pop(name, None)
-
-    try:
-        reply = await run([*words[:4], write_id, *words[5:]])
-    except WaypointError as error:
-        if not again and (error._unsent or did_nothing(error)):  # a refusal says nothing of an earlier call
-            settle(changed=False)
-        raise
-    settle(changed=not (_sets_if_absent(words[5:]) and reply[1:] == [None]))
-    return reply
-
-
-def _only_reads(command: Word) -> bool:
-    return isinstance(command, bytes) and _READS.fullmatch(command) is not None
-
-
-def _sets_if_absent(command: Sequence[Word]) -> bool:
-    return command[0] == b"SET" and b"NX" in command[2:] and b"GET" not in command[2:]
+def _has_replaced(command: Sequence[Word], reply: object) -> bool:
+    name, options = command[0].upper() if isinstance(command[0], bytes) else b"", command[2:]
+    if isinstance(reply, WaypointError):
+        return False
+    if name == b"SET":
+        return {b"NX", b"XX", b"IFEQ"}.isdisjoint(options) if b"GET" in options else reply is not None
+    return reply == 1 if name in (b"DELIFEQ", b"SETNX") else name in (b"DEL", b"GETDEL", b"GETSET")

@@ -15,7 +15,6 @@ from typing import Any
 
 from celery import current_task, signals
 from celery.backends.base import Backend
-from celery.exceptions import Retry
 
 from . import _homes, _scope, _undecided
 from ._io import finish
@@ -29,17 +28,6 @@ _DOUBTS_HEADER = "waypoint-in-doubt"
 _OWNER_HEADER = (
     "waypoint-stamped-task"  # a stamp and the ID of the task that took it, which shows a copy for what it is
 )
-
-
-class _LeftToRetryError(WaypointError, Retry):
-    """It is a Retry too, so that one from a `finally` clause neither fails the task nor sends it again."""
-
-    def __init__(self) -> None:
-        super().__init__("INVALID", "a retry has taken over a decision on this key that got no answer; write it there")
-        self.args, self.message = (self.code, self.detail), str(self)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), ()
 
 
 def install() -> None:
@@ -75,8 +63,8 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
     copied = {*running, *(stamp for stamp, _, task_id in owners if task_id != headers.get("id"))}
     _drop(_OWNER_HEADER, headers)
     _drop(_DOUBTS_HEADER, headers)
-    if doubts := _hand_over_doubts(headers):
-        headers[_DOUBTS_HEADER] = " ".join(f"{name}={write_id}" for name, write_id in doubts.items())
+    if doubts := _doubts_for(headers):
+        headers[_DOUBTS_HEADER] = " ".join(f"{name}={stamp}" for name, stamp in doubts.items())
     if session and set(copies_of(MESSAGE_HEADER, headers.items())) <= copied:
         _drop(MESSAGE_HEADER, headers)
         with suppress(WaypointError):  # tasks are sent while the cache is down too; only a MessageId then fails
@@ -108,20 +96,16 @@ def _stamps_of(request: Any) -> list[str]:
     return copies_of(MESSAGE_HEADER, _fields_of(request))
 
 
-def _hand_over_doubts(headers: dict[str, Any]) -> dict[str, str]:
+def _doubts_for(headers: dict[str, Any]) -> dict[str, str]:
     """Those that a message takes over from the running task. A task that replaces that one has its ID too."""
     if not _is_retry(headers.get("id")) or headers.get("retries", 0) <= current_task.request.retries:
         return {}
-    doubts: _undecided.Doubts | None = getattr(current_task.request, "waypoint_doubts", None)
-    if doubts is None:
-        return _inherited_by(current_task.request)
-    doubts.handed_over = {name: _LeftToRetryError() for name in doubts}
-    return dict(doubts)
+    return dict(getattr(current_task.request, "waypoint_doubts", _inherited_by(current_task.request)))
 
 
 def _inherited_by(request: Any) -> dict[str, str]:
     pairs = " ".join(copies_of(_DOUBTS_HEADER, _fields_of(request))).split()
-    return {name: write_id for name, _, write_id in (pair.partition("=") for pair in pairs)}
+    return {name: stamp for name, _, stamp in (pair.partition("=") for pair in pairs)}
 
 
 def _covered_by(session: Session | None) -> list[str]:
