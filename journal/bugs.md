@@ -82,6 +82,11 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-script-that-changed-the-libraries](a-script-that-changed-the-libraries.md) | one user's script read another's key | fixed |
 | [work-that-scripts-did-not-pay-for](work-that-scripts-did-not-pay-for.md) | a short script froze nodes, and compiled ones filled memory | fixed |
 | [a-walk-that-skipped-a-field](a-walk-that-skipped-a-field.md) | `pairs` after `table.remove` | fixed |
+| [crossings-that-were-forgotten](crossings-that-were-forgotten.md) | holds that a restart, a move or a late copy of a delete erased | fixed in part |
+| [late-and-early-writes-beside-decisions](late-and-early-writes-beside-decisions.md) | a delete that leads the clock, a delayed decision, and a write below a mend | open |
+| [an-extension-of-an-overruled-message](an-extension-of-an-overruled-message.md) | a `GETEX` that took an earlier message's value | fixed |
+| [a-slow-readers-decisions](a-slow-readers-decisions.md) | `BUSY` for a client that reads slowly | fixed |
+| [three-leads-that-were-no-bugs](three-leads-that-were-no-bugs.md) | a far `DEL`, a pipelined `WP.SET`, and a refusal's promise | no bugs |
 
 ## Rows and transfers
 
@@ -144,6 +149,11 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [hints-of-earlier-releases](hints-of-earlier-releases.md) | an upgrade that served a deleted row | fixed |
 | [a-row-that-a-decision-touched](a-row-that-a-decision-touched.md) | rows that were no longer cached, and results that were not compressed | open: a minute without fills |
 | [rows-after-a-lost-region](rows-after-a-lost-region.md) | an import took a used key for unused | fixed |
+| [an-export-is-one-snapshot](an-export-is-one-snapshot.md) | a file with a write but not its dependency, or without a region's writes | fixed while there is room |
+| [holds-that-a-listing-missed](holds-that-a-listing-missed.md) | an export just after a healing | fixed |
+| [a-source-that-failed-over](a-source-that-failed-over.md) | a migration that deleted its own copies | fixed |
+| [a-hold-after-an-import](a-hold-after-an-import.md) | a hold from after the export, and rows that undid deletes | open |
+| [transfers-that-stay-open](transfers-that-stay-open.md) | what was tried for each | open |
 
 ## Clients and middleware
 
@@ -241,6 +251,9 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-cut-off-node-and-a-cookie](a-cut-off-node-and-a-cookie.md) | a node that took a healthy region for silent | fixed |
 | [a-lock-left-held-in-python-3-14](a-lock-left-held-in-python-3-14.md) | a hang after a signal | fixed |
 | [a-decision-in-a-fake](a-decision-in-a-fake.md) | a fake that hid a dropped token | fixed |
+| [an-express-login-that-ended-at-30-days](an-express-login-that-ended-at-30-days.md) | a longer life that was not stored | fixed |
+| [a-unary-reply-that-was-read-as-a-stream](a-unary-reply-that-was-read-as-a-stream.md) | a gRPC reply that came ahead of its token | fixed |
+| [the-rows-of-the-clients](the-rows-of-the-clients.md) | what became of each known bug | open |
 
 ## Storage and connections
 
@@ -296,6 +309,12 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [no-headroom-in-an-overfull-shard](no-headroom-in-an-overfull-shard.md) | holds that could not be released | fixed |
 | [keys-that-wait-on-disk](keys-that-wait-on-disk.md) | empty values, and a page of `SCAN` with no bound | fixed |
 | [keys-with-a-byte-order-mark](keys-with-a-byte-order-mark.md) | a removed user still logged in | fixed |
+| [a-page-of-crafted-keys](a-page-of-crafted-keys.md) | a listing that held its node | fixed |
+| [a-lagging-region-that-was-cut-off](a-lagging-region-that-was-cut-off.md) | writers that waited for a silent region | fixed, unless the cut is one-way |
+| [forwarding-while-the-disk-blocks](forwarding-while-the-disk-blocks.md) | a node that freezes with its disk | open |
+| [a-copy-on-a-slow-link](a-copy-on-a-slow-link.md) | a copy that never ends | open |
+| [the-bounds-row-by-row](the-bounds-row-by-row.md) | where each bound of memory, disk and time stands | open |
+| [time-limits-that-stay-open](time-limits-that-stay-open.md) | what was tried for each missed limit | open |
 
 ## Recovery and membership
 
@@ -407,3 +426,9 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [an-error-from-an-old-table](an-error-from-an-old-table.md) | a needless `ERR` from a node with old scopes | fixed |
 | [a-large-response-that-marked-a-browser](a-large-response-that-marked-a-browser.md) | a browser that lost its fallbacks to one large file | fixed only for one write with no length |
 | [what-no-client-can-know](what-no-client-can-know.md) | why seven bugs of the clients stay | open |
+| [a-result-that-no-salvage-took](a-result-that-no-salvage-took.md) | replicas that differed after a loss | fixed |
+| [a-backup-over-a-killed-node](a-backup-over-a-killed-node.md) | a restore that halted no decision | fixed, but for the last 5 s |
+| [a-planned-restart-that-ended-streams](a-planned-restart-that-ended-streams.md) | `LOST` after `restart --together` | fixed |
+| [sessions-that-a-cut-stranded](sessions-that-a-cut-stranded.md) | sessions that no region would serve | fixed in part |
+| [a-write-that-outran-its-past](a-write-that-outran-its-past.md) | a refusal with no fault | fixed |
+| [needless-refusals](needless-refusals.md) | where each needless refusal stands | open |

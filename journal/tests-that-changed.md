@@ -616,3 +616,4 @@ Four expected failures are ordinary tests, in `cutbegins_test.go` and `overtakin
 | `turnedAwayTwice` | Each excused copy needs 2 ms of its read's time. Four reads of forty still have that excuse. | Stricter than before, though not as the first version, which a stall failed. |
 | `slowServer`, `wantReadsAt` | Unchanged: they still repeat a step, since the drivers have no fake clock. `lags.test.ts` now shows Node.js's rule for a slow server in made-up time, as Go and Python had. | Still weaker. |
 | `test_callables_result_is_stored_after_a_counter_has_ended` | It is an ordinary test. | Fixed. |
+| `test_task_cannot_release_a_hold_that_its_retry_will_be_told_of` | An expected failure takes its place. | Its fix was taken out again. The test came with that fix. |
