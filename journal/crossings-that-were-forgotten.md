@@ -69,6 +69,8 @@ A tombstone has the time at which that copy was logged, and a later copy was not
 
 If the key's last record was a tombstone that had moved to disk, the note stayed for 30 s, and the home read the disk for it in every tick. Seed 312013687 of 51010681, with scopes and decisions, showed that as memory which was not given back. Tending now looks on disk. `TestACrossingEndsThoughItsMendHasMovedToDisk` shows it.
 
+A busy key's note never ended, since its last result was always too new to have settled. It now ends once the store has nothing but results for the key. `TestABusyKeysCrossingEndsOnceItsMendHasSettled` shows that.
+
 ## Two regions that waited for each other
 
 At first a crossing held the stable time back in every region. An independent model swapped two homes just after a cut. Each region then had notes that the other lacked, neither stable time moved, and thousands of keys differed for good. Now only the home's notes hold it, and the wait begins again when a home moves. `TestOnlyTheHomesCrossingsHoldItsStableTimeBack` shows that.

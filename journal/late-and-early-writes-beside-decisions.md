@@ -12,6 +12,10 @@ So the delete waits. Outside its key's home, a replica logs it only once its clo
 
 **Test.** `TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock`, with the two cases that the first try lost.
 
+An independent model then showed that a message's stamp can lead too, if its sender has read a fast client's write. Its delete now waits in the same way.
+
+**What is left.** A hold that is granted within 4 ms of the acknowledgement can still be erased. Waiting for the last heartbeat too would delay ordinary deletes, whenever a replica's clock is a little behind their node's. `TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold` is expected to fail.
+
 ## A decision that the network delayed
 
 A client gave up on a `GETSET`, made another, and the first then ran over it. A late decision counted other decisions against it only after a pause. Counting all would have every call on a busy key sent twice in an overload.

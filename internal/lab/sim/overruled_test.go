@@ -356,3 +356,16 @@ func TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestDecisionsOutlastTheDeleteOfAMessageWhoseStampLeadsTheClock(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
+		far, fast := w.regions[1][0], w.seatOp(gateway.Set, []byte("fast"))
+		fast.Keys, fast.ID.Time = numberedKey(0), fast.ID.Time+150*ms
+		w.highest = fast.ID.Time + ms
+		message := w.insist(far, sentAfter(gateway.Op{Kind: gateway.Stamp}, w.insist(far, fast)))
+		w.insist(far, asStep(blindWrites["a delete"], message, 0))
+		w.runFor(5 * ms)
+		w.expectReply(w.regions[0][0], w.seatDecision("SET", "held", "NX"), "OK")
+		w.expectSeat("held")
+	})
+}

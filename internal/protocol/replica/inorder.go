@@ -43,7 +43,7 @@ func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
 // deletesAhead reports whether a delete must wait for the clock to reach its version, as a fast client's does. Its key's
 // home is elsewhere, and could otherwise create a value after the acknowledgement, but with a date below that version.
 func (s *writes) deletesAhead(req *wire.Request) bool {
-	if !deletes(req) || req.Write.OfMessage {
+	if !deletes(req) {
 		return false
 	}
 	version, _ := s.backdated(s.env.Self, req)

@@ -367,7 +367,7 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 		top, _ := s.FindInMemory(last.Hash, last.Key, &Everything)
 		// A key with no record may have the write's tombstone on disk.
 		over := settled.admits(last.Entry) && !last.overrules(&shown) && (last.Version.Less(shown.Version) || last.Version == top.Version && !s.hasSpilled())
-		if over || !keep(last.Entry, &x.Wait, last.Version == top.Version && !s.hasSpilled()) {
+		if over || Decided(&shown) && last.Version == top.Version && s.hasOnlyResults(last.Entry) || !keep(last.Entry, &x.Wait, last.Version == top.Version && !s.hasSpilled()) {
 			delete(c.byKey, name)
 			c.tell(x, KeptResult{Entry: &Entry{Key: last.Key}})
 		} else {
@@ -383,6 +383,11 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 	if len(c.turns) == 0 {
 		c.Forget()
 	}
+}
+
+// hasOnlyResults reports whether no other record of an entry's key is in the store. A busy key's last result never settles.
+func (s *Store) hasOnlyResults(e *Entry) bool {
+	return !s.hasSpilled() && !slices.ContainsFunc(s.allOf(e.Hash, e.Key, nil), func(held *Entry) bool { return !Decided(&held.Record) })
 }
 
 // Ruled is a Store as readers see it, with its Crossings.

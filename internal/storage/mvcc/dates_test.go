@@ -105,3 +105,24 @@ func TestACrossingEndsThoughItsMendHasMovedToDisk(t *testing.T) {
 		t.Error("the crossing stays")
 	}
 }
+
+func TestABusyKeysCrossingEndsOnceItsMendHasSettled(t *testing.T) {
+	result, message := Record{Version: stamp.Version{Time: longAgo}, Type: table.List}, Record{Version: stamp.Version{Time: longAgo + 1}}
+	SetDates(&result, Dates{Made: stamp.Version{Time: longAgo + 5}})
+	MarkOfMessage(&message)
+	mend, next := result, result
+	mend.Version, next.Version = message.Version.Plus(firstDecidedStep), message.Version.Plus(firstDecidedStep+1)
+	s, c := New(slab.NewOnHeap()), new(Crossings)
+	for i, r := range []Record{result, message, mend, next} {
+		e := stamped(0, longAgo+stamp.Time(i+1)*10*stamp.Second, r)
+		c.Note(s, e.Hash, e.Key, &e.Record, e, Wait{})
+		s.Add(e)
+	}
+	for settled := range stamp.Time(4) {
+		s.Horizon[0] = longAgo + (settled+1)*10*stamp.Second - 1
+		s.Settle(4)
+		if c.Tend(s, 1, func(*Entry, *Wait, bool) bool { return true }); c.Any() != (settled < 3) {
+			t.Errorf("with %d records settled, there are %d crossings", settled, c.Len())
+		}
+	}
+}
