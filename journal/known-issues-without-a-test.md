@@ -4,25 +4,22 @@ A model compared each sentence of the README's known issues with the tests that 
 
 | case | why |
 | --- | --- |
-| An abandoned write that was delayed in the network or the sender's buffers | To the node it is just a later write, as in `resent_write_undoes_a_later.py`. |
-| One in a slow pipeline of writes | Not written. It needs a node that is kept busy for a known time. |
+| An abandoned write in a slow pipeline of writes | Not written. It needs a node that is kept busy for a known time. |
 | An expiry or an import after `evict` was turned off under an earlier release | It needs that release's program, or a new fixture. |
 | A warm of age zero at a far node, a `Set` that is missed after a leap, and a write that waits for a clock which was not read for a minute | Not written. Each has a test with another trigger: a stall, a restart, and a clock over 10 s slow. |
 | A lost history's token after a second restore behind a cut | It is [known only from reading](a-lost-history-and-a-later-recovery.md), and the story passes. |
-| `ERR` for any key beside 16,384 unsettled crafted writes | Not written. `crafted_keys_shut_out_another.py` shows the smaller case. |
 | A node that stood for 44 s, and refusals as a compaction ends | Each was seen once, and did not repeat or was not tried again. |
 | Copies that go on for minutes after a restore, and convergence on saturated machines | They need a long load. |
-| The disk under a lease, with `evict` or the expiries of older keys | Not written. Deletes of absent keys under a lease have a test, and so do the other two without one. |
 | An export through a stalling node or past 40 silent HTTP ports, and replicas that differ on a dispute after an upgrade | Not written. They take uneven evictions, a large region, or two releases. |
 | On Python 3.11, a thread that starts a generator as another is freed; the fakes' unstamped messages | Not written. |
-| The disk between [leases in a row](leases-in-a-row.md) | The simulator does not show it, and real processes take five minutes. |
 | A needless `STALE` for a warm of age zero | Not written. |
 | A new node whose only whole peer answers and delivers nothing | Not written. It took relays, and a link that drops only large packets. |
 | An import that fails while a scope's first region is down | Not written. It takes four regions, and over a minute. |
 | Second reads that are refused while a region returns in parts | One random schedule on real processes showed it, and was not reduced to a story. |
 | 400 for a browser's 150 overlapping writes, a codec that a later interceptor forces, first streams through a proxy that drops trailers, and entry points that take any token | These are by design, and ordinary tests demand the first three. |
 | Fault tests on few cores, and rare schedules | They fail by chance, and a seed replays only at its commit. |
-| A home that restarts while it mends a backlog, and `BUSY` for a slow reader's decisions | Independent models showed each on real processes. No test has been written from their scripts. |
 | A backup that is copied over a killed node's files, a kill on a file system that proves nothing, and a message against a writer with a slow clock | Not written. |
 | A Django constant that has just expired in a cut, and the wait under Granian | Ordinary tests demand both waits. |
 | redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that ioredis leaves behind | The races show by chance, and CI has one version. The last two are not written. |
+| Wall clocks that are all fast | An ordinary test demands the early end, which no node can avoid. |
+| Two regions that restore one value, and an `EXPIRE` | Not written. |
