@@ -30,4 +30,4 @@
 
 ## A decision ahead of its row that left the same bytes
 
-The same model sent `INCR` and `SET NX` ahead of rows whose value was 1, and the restore did not name those keys. It takes an equal value for its own, from a retry or an earlier run. It now compares deadlines too, which catches any hold with a TTL (`TestARestoreNamesTheRowsThatDecisionsCameAheadOf`). An equal value with an equal deadline still passes.
+The same model sent `INCR` and `SET NX` ahead of rows whose value was 1, and the restore did not name those keys. It takes an equal value for its own, from a retry or an earlier run. It now compares deadlines too, which catches any hold with a TTL (`TestARestoreNamesTheRowsThatDecisionsCameAheadOf`). An equal value with an equal deadline still passes, and `TestARestoreNamesARowThatAnIncrementHasEqualled` is an expected failure.

@@ -18,4 +18,6 @@ The oracle excuses an older session that meets a write whose dependency a restor
 
 A lost history's token was also suspected to pass within the clocks' skew of a snapshot. We took the snapshot just before the write, with `sync = "always"`, in one group, two groups and two regions, with wall clocks up to 40 ms apart. The token got `LOST` in all 180 timings.
 
+Ten keys once still differed 6 s after a healing. We ran nine nodes and their clients on one core, with sets, deletes, fills, changes of TTL and atomic writes through a cut of 10 s. In three such healings, all nodes agreed on all 3,000 keys within 3.6 s.
+
 A restore outside the home reads each new row there by a decision, which deletes the key if the home has evicted it meanwhile. That takes an eviction within one round trip of the row's arrival. It did not show in two restores on real processes that overfilled an evicting home: in one, the home kept 1,659 of 3,000 rows, and the other region all. Those reads were needless under [the import's halt](a-hold-after-an-import.md), which was taken out.

@@ -37,6 +37,20 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 	c.Expect("MGET sold fare code", "*[$1 $455 _]")
 }
 
+// This is expected to fail, for a known issue; see journal/a-hold-after-an-import.md.
+func TestARestoreNamesARowThatAnIncrementHasEqualled(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	c, client := resptest.Dial(t, cluster.Node("us-east-1").Addr), caller{t: t, token: "new"}
+	client.do(c, "INCR sold")
+	out, err := waypoint(t, "import", "--dir", cluster.Dir(), fileOf(t, `{"key":"sold","type":"string","value":"1"}`, `{"exported":1}`))
+	if sold := resptest.Text(c.Do("GET", "sold")); err == nil && sold == "$1" {
+		t.Log("expected to fail: the import succeeded, and the count lacks an increment")
+	} else {
+		t.Errorf("this passes now, or fails in another way; the count is %s, and the import gave %v:\n%s", sold, err, out)
+	}
+}
+
 func TestARestoreNamesTheValuesWhoseLoadsFoundNoRow(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})

@@ -54,7 +54,8 @@ func TestAFreezeKeepsItsViewAtEveryReplicaUntilItLapses(t *testing.T) {
 func TestAFrozenViewOutlastsItsValuesDeadlines(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
-		start := w.must(m, "login", gateway.Op{Kind: gateway.Set, Value: []byte("ada"), TTL: 500 * ms}).Token
+		start := w.must(m, "login", gateway.Op{Kind: gateway.Set, Value: []byte("ada"), TTL: 3 * second}).Token
+		w.runFor(2500 * ms) // only a settled value is freed
 		view := w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
 		w.must(m, "login", gateway.Op{Kind: gateway.Expire, Plain: true, TTL: hour})
 		w.runFor(4 * second)
