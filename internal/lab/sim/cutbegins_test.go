@@ -38,7 +38,7 @@ func TestASessionThatSyncedJustBeforeACutIsServedAtHome(t *testing.T) {
 		for _, far := range w.regions[1] {
 			w.load(far, 10, 200)
 		}
-		for range 3 {
+		for range 20 {
 			w.runFor(w.between(second, second+10*ms))
 			var mend func()
 			sync := w.syncAll(m, newSession())
