@@ -605,7 +605,7 @@ No second model has read these.
 | Python's `xfail` marks, and the two `todo` tests of Node.js | They fail if their bug does not show. | Stricter. |
 - `TestAHomeThatLeftARegionOfCopiesNamesItsHalt` was an expected failure. It now restores its copies as the oracle's restores do, and also demands a decision after `home resume`.
 
-Four expected failures are ordinary tests, in `cutbegins_test.go` and `overtaking_test.go`. `TestASessionThatSyncedJustBeforeACutIsServedAtHome` has 3 rounds in place of 20, which took a minute once they passed; every timing fails without the fix. `TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome` replaces `far_read_just_before_a_cut.py`, with a scope of two regions in place of three; one of its three timings fails without the fix. `TestAHedgedReadReportsItsWholeWait` also has sessions that have called in the region before. The oracle excuses `LOST` for a retired region's mark only while some region is gone.
+Four expected failures are ordinary tests, in `cutbegins_test.go` and `overtaking_test.go`. `TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome` replaces `far_read_just_before_a_cut.py`, with a scope of two regions in place of three; one of its three timings fails without the fix. `TestAHedgedReadReportsItsWholeWait` also has sessions that have called in the region before. The oracle excuses `LOST` for a retired region's mark only while some region is gone.
 `TestUnsettledCraftedKeysShutOutNoOther` was an expected failure, and now demands that a lookup walks one key's entries. `TestKeysWithOneHashAreCrowdedOnlyUntilTheySettle` went with the refusal that it demanded.
 | `test_stream_that_is_broken_off_aborts_daphnes_connection` | Its stand-in has a server with two requests, and two more cases. | Stricter. |
 | The expected failures about Echo's error handler and a callee's fallback | Ordinary tests take their places. A new one shows a handler that had answered. | Stricter. |
