@@ -33,10 +33,12 @@ A later independent model read "abandoned" for nine keys in ten, in each of thes
 | when | cause | fix |
 | --- | --- | --- |
 | The response was a stream, with no fault. | Only a header passed the writes under way. | Each later part does too. It waits for a write that awaits a sync, since stamping that at every part would give awaited writes a needless `STALE`. |
-| The callee's nodes had stalled. | No copy could leave, so the write had no ID to pass. After `BADID` it also took a newer one. | Passing a write fixes its ID. |
+| The callee's nodes had stalled. | No copy could leave, so the write had no ID to pass. After `BADID` it also took a newer one. | Passing a write fixes its first ID, and it lapses if its TTL ends meanwhile. |
 | The write was a decision, and the callee's region was cut off. | The client sent it again for 5 s, and a decision takes its place when it is decided. | It is not sent again once its response has ended. |
 
-**Cost.** In a passing fault, a decision that its handler did not await before responding may now fail where a retry had cured it. A copy that has left, or one that still awaits a sync, can be decided late as before.
+**Cost.** In a passing fault, a decision that its handler did not await before responding may now fail where a retry had cured it. A copy that has left, or one that still awaits a sync, can be decided late as before. A stream's next part must be pinned behind a write that is under way, so one that cannot reach the cache is aborted.
+
+At first a write that was passed never took a new ID. An independent model showed that awaited writes then ended in `BADID` after a leap of the clocks. So it takes one again if no copy can land, and after such a leap may beat its caller's next write.
 
 A write also waited for every earlier one that awaited a sync, so a cut in one cluster held up the writes to another for 5 s. It now waits only for those of its own cluster, as `marks.test.ts` shows.
 

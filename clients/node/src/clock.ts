@@ -58,11 +58,13 @@ export class WriteId {
   lapsed = false;
   readonly #random = randomUUID();
   readonly #time: number;
-  readonly #made = { monotonic: performance.now(), wall: Date.now() };
+  readonly #made: { monotonic: number; wall: number };
 
   /** @param ttlMs The write's TTL, which counts from the ID's time. */
   constructor(private readonly clock: Clock, private readonly ttlMs = Infinity, readonly micros = Math.floor(1000 * clock.now)) {
     this.#time = micros / 1000;
+    const age = Math.max(clock.now - this.#time, 0); // its time may have been fixed before its first copy
+    this.#made = { monotonic: performance.now() - age, wall: Date.now() - age };
   }
 
   /** A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later. */
@@ -75,18 +77,19 @@ export class WriteId {
    * must fail. That is a new ID only if no copy of this one may land, since the write would otherwise happen twice.
    * If one may, the write lapses once it has expired, unless that was in time which no local clock showed, as in a
    * suspension: had that come before the ID was made, the lapse would drop a write that never lived.
+   * One that its session has `passed` lapses too, since a new ID could beat that session's next write.
    */
-  refused(message: string, sent: number, mayLand: boolean): (() => WriteId) | undefined {
+  refused(message: string, sent: number, mayLand: boolean, passed = false): (() => WriteId) | undefined {
     const server = Number(/server time (\d+)$/.exec(message)?.[1] ?? 0) / 1000;
     if (server > 0) this.clock.follow(server, sent);
     const expired = this.#time + this.ttlMs <= server;
-    if (!mayLand) {
+    const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
+    const unseen = this.#time + age + MAX_DOUBT_MS < server;
+    if (!mayLand && !(passed && expired && !unseen && !this.lapsed)) {
       // Without a lead, a TTL shorter than the way to the server would run out every time.
       const leadMs = expired ? Math.min(2 * (performance.now() - sent), MAX_LEAD_MS) : 0;
       return () => new WriteId(this.clock, this.ttlMs, Math.floor(1000 * (this.clock.now + leadMs)));
     }
-    const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
-    const unseen = this.#time + age + MAX_DOUBT_MS < server;
     if (this.#time + ID_LIFE_MS < server || (unseen && expired && !this.lapsed)) return undefined;
     this.lapsed ||= expired;
     return () => this;

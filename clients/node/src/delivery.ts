@@ -29,7 +29,7 @@ export interface Write {
   lapsed?: [name: string, args: Argument[]];
   /** The time of its ID, once a copy has left or its session's time has passed it. */
   idMicros?: number;
-  /** Whether that has happened. It then keeps that ID, since a later one could beat its session's next write. */
+  /** Whether that has happened. Its first ID then has that time, since a later one could beat its session's next write. */
   passed?: boolean;
   /** Whether only the copies that have left may still make it. */
   sendsNoMore?: boolean;
@@ -145,7 +145,7 @@ export class Delivery {
 
   #send(server: Server): void {
     const { write } = this.request;
-    const id = (this.#id = write?.passed ? (this.#id ?? new WriteId(this.clock, ttlOf(write), write.idMicros)) : this.#nextId());
+    const id = (this.#id = write?.passed && !this.#id ? new WriteId(this.clock, ttlOf(write), write.idMicros) : this.#nextId());
     this.#nextId = () => id;
     if (id) write!.idMicros = id.micros;
     const [name, args] = (id?.lapsed && write?.lapsed) || [this.request.name, this.request.args];
@@ -185,7 +185,7 @@ export class Delivery {
     if (this.#id && error.code === "BADID") {
       this.#mayLand ||= this.#copies.size > 0;
       this.#abandon(); // their refusals must not be taken for those of the next copy
-      const nextId = this.#id.refused(error.message, attempt.sent, this.#mayLand || Boolean(this.request.write?.passed));
+      const nextId = this.#id.refused(error.message, attempt.sent, this.#mayLand, this.request.write?.passed);
       if (!nextId) throw error;
       this.#nextId = nextId;
     } else if (!error.retryable || (error.turnedAway && this.#turnedAway)) {

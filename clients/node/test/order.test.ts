@@ -189,3 +189,23 @@ test("a decision is not sent again once its response has ended", async (t) => {
   await (await fetch(url)).text();
   assert.deepEqual([await givenUp, copies], ["TRYAGAIN", 1]);
 });
+
+for (const [cause, ttlMs, lagMs, value] of [["its TTL has run out", 200, 0, "null"], ["the cluster's clocks have leapt", undefined, 120_000, "v"]] as const) {
+  test(`a write that its session has passed succeeds though ${cause} before it leaves`, async (t) => {
+    const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+    t.after(() => client.close());
+    const now = Object.getOwnPropertyDescriptor(Clock.prototype, "now")!.get!;
+    const lag = t.mock.getter(Clock.prototype, "now", function (this: Clock) {
+      return now.call(this) - lagMs;
+    });
+    const out = t.mock.method(Route.prototype, "best", () => undefined);
+    const cache = client.using(new Session());
+    const write = cache.set(cause, "v", { ttlMs });
+    cache.session.export();
+    lag.mock.restore();
+    await setTimeout(400);
+    out.mock.restore();
+    await write;
+    assert.equal(String(await cache.get(cause)), value);
+  });
+}
