@@ -12,7 +12,7 @@ var echoPackages = "github.com/labstack/echo"
 // isInsideEcho reports whether the middleware was installed by echo.WrapMiddleware. Echo's error handler then runs
 // once that has returned, and may use the cache before and after it answers, through a writer that is not ours.
 func isInsideEcho(w http.ResponseWriter) bool {
-	for {
+	for w != nil {
 		kind := reflect.TypeOf(w)
 		if kind.Kind() == reflect.Pointer {
 			kind = kind.Elem()
@@ -23,4 +23,5 @@ func isInsideEcho(w http.ResponseWriter) bool {
 		}
 		w = wrapper.Unwrap()
 	}
+	return false
 }

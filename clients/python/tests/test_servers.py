@@ -55,7 +55,8 @@ def test_stream_that_is_broken_off_aborts_daphnes_connection(outer: str, monkeyp
     other, own = request_of("other"), request_of("own")
     server = type("Server", (), {"connections": {other: {}, own: {}}})()
     monkeypatch.setitem(sys.modules, "daphne.server", SimpleNamespace(Server=type(server)))
-    monkeypatch.setitem(sys.modules, "twisted.internet.reactor", SimpleNamespace(running=True))
+    reactor = SimpleNamespace(running=True, getDelayedCalls=lambda: [SimpleNamespace(func=server.__repr__)])
+    monkeypatch.setitem(sys.modules, "twisted.internet.reactor", reactor)
     scope = {"type": "http", "method": "GET", "path": "/later", "headers": [(HEADER.encode(), b"new")]}
     scope |= {"server": own.server_addr, "raw_path": own.path}
     with fails("LATEWRITE"):

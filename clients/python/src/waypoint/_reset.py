@@ -5,7 +5,6 @@ Neither WSGI nor ASGI has a name for the connection, so such a stream begins onl
 """
 
 import asyncio
-import gc
 import logging
 import os
 import select
@@ -16,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 from typing import Any
 
 from .errors import WaypointError
@@ -68,10 +67,10 @@ def unended_in_granian(parts: Iterator[bytes], lacks_length: Callable[[], bool])
             time.sleep(_CALLER_CHECK)
 
 
-@cache
-def _daphnes(server_class: type) -> list[Any]:
-    """Nothing leads from a request to its server, which is made before the first."""
-    return [found for found in gc.get_objects() if server_class in type(found).__mro__]
+def _daphnes(reactor: Any, server_class: type) -> set[Any]:
+    """Nothing leads from a request to its server, but that always has a timer."""
+    owners = (getattr(call.func, "__self__", None) for call in reactor.getDelayedCalls())
+    return {owner for owner in owners if isinstance(owner, server_class)}
 
 
 def _request_in_daphne(scope: Mapping[str, Any], send: Any) -> Any:
@@ -83,7 +82,7 @@ def _request_in_daphne(scope: Mapping[str, Any], send: Any) -> Any:
         return None
     address = scope.get("server")  # there is none on a Unix socket
     name, own = ("server_addr", address) if address else ("path", scope.get("raw_path"))
-    requests = [request for server in _daphnes(module.Server) for request in server.connections]
+    requests = [request for server in _daphnes(reactor, module.Server) for request in server.connections]
     found = [each for each in requests if getattr(each, name, None) is own and getattr(each, "channel", None)]
     if len(found) > 1:
         raise WaypointError(
