@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
@@ -83,5 +84,50 @@ func TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold(t *testing.T) {
 		w.insist(w.regions[1][0], del)
 		w.expectReply(w.regions[0][0], w.seatDecision("SET", "held", "NX"), "OK")
 		w.expectSeat("held")
+	})
+}
+
+func TestAMessageAboveASetThatCrossedTooLeavesALaterHold(t *testing.T) {
+	expectFailure(t, "a message above an ordinary write", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			w.insist(far, w.seatOp(gateway.Set, []byte("set")))
+			w.runFor(ms)
+			w.insist(far, asStep(blindWrites["a delete"], w.stampAt(far), 0))
+			w.runFor(10 * ms)
+			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+		})
+		w.expectSeat("held")
+	})
+}
+
+func TestAChangeOfTTLThatCrossedADecisionOutlastsACrashOfTheHome(t *testing.T) {
+	expectFailure(t, "a crossed change of TTL", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		home := w.regions[0]
+		w.insist(home[0], w.seatOp(gateway.Set, []byte("5")))
+		w.across(func(_, far *machine) {
+			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 2 * second})
+			w.expectReply(home[0], w.seatDecision("INCR"), "6")
+		})
+		crossed := w.now + w.offset
+		w.stepUntil("the change", func() bool {
+			return !slices.ContainsFunc(home, func(m *machine) bool { return m.node.Status().Replicas[0].Watermark[1] <= crossed })
+		})
+		for _, m := range home {
+			w.crashFor(m, 10*ms)
+		}
+		w.awaitReady()
+		w.runFor(2 * second)
+		w.expectSeat("")
+	})
+}
+
+func TestADecisionThatWasGivenUpAtOnceLeavesALaterOne(t *testing.T) {
+	expectFailure(t, "a decision that was given up within 100 ms", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
+		w.runFor(20 * ms)
+		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
+		w.runFor(second)
+		w.attempt(m, delayed)
+		w.expectSeat("later")
 	})
 }
