@@ -572,7 +572,7 @@ The same model read the changes that others made to existing tests, up to 786ba1
 
 ## Changes after 786ba178
 
-No second model has read these.
+[An independent model has checked these](a-check-of-the-tests-after-786ba178.md), and lists four that this table lacks or gives wrongly.
 
 | test | change | why |
 | --- | --- | --- |
@@ -587,33 +587,27 @@ No second model has read these.
 
 `TestAMarkOutlastsARestartOfAllNodesTogether` and `TestAGroupThatIsDownHidesNoThirdRegionsWrites` were expected failures, and are ordinary tests. The first now also reads, in two regions, with several spacings of the stops. Three unit tests name a gap's end by its region, with the same values.
 
-## A backlog's values
+## Changes after 51010681
 
-| test | change | the flaw that fails it |
+[The same model](a-check-of-the-tests-after-786ba178.md) has checked these too. No fault test's limit, workload or seed has changed.
+
+| test | change | why, or the flaw that fails it |
 | --- | --- | --- |
 | The tests of long links | A sample of the backlog was only compared between nodes. Each of its keys must now also have a value that was written to it. | One of the backlog's writes in a hundred is stored as a delete. |
-`TestAPageOfCraftedKeysTakesNoMoreForThoseAfterIt` was an expected failure, and is now an ordinary test with the same bound.
-| The region of a delayed write of a mixed key, in the simulator's oracle | It is the first region, where the write is delivered, and not its caller's. So plain calls there must follow it, and those elsewhere need not. | Seed 310002679 of 51010681 was blamed wrongly. |
-- `TestAMigrationCopiesAgainWhatLostAnEntryOnItsWay` and `TestAMigrationOverwritesADecidedKeyWithALargeString` were expected failures, and now demand success.
-- `TestACountIncludesTheWritesThatWaitOnDisk` was an expected failure, and now demands the exact count.
-| Three expected failures, in `wire`, `control` and `relay` | They passed whether their bug showed or not. Each now fails if it does not. | Not tried. |
+| Expected failures in `wire`, `control`, `relay`, `expectToPassBound`, the blocked disk, Python and Node.js | Each now fails if its bug does not show. | They passed either way. |
+| The oracle: a delayed write of a mixed key | It counts in the first region, where it is delivered, and not in its caller's. So plain calls there must follow it, and those elsewhere need not. | Seed 310002679 of 51010681 was blamed wrongly. |
+| The oracle: evictions with no flood | They are no longer allowed, as at 2ca5181a. | The allowance covered every key for the rest of a run. One schedule in 24,000 can again be blamed. |
+| The oracle: a request for a resend | It is allowed only for a call with its client's own ID, and for a blind write only after a decision. For a decision that writes, a later decided change of TTL now counts too. | It was allowed for plain calls and messages. **It is still more than 2ca5181a allowed.** |
+| The oracle: `LOST` for a retired region's mark | It is excused only while some region is gone. | Stricter. |
 | `TestACutOffNodeInvitesNoResendOfWhatHasRun` | A repeated lone command must get `ASK`, and the hang-up follows `ASKING`. go-redis's `WATCH` must get `CLUSTERDOWN`. | A hang-up on a lone command could hit a pipeline. |
-| `TestRedisPyPipelinesLeaveANodeAndCountOnce` | It also runs the asyncio client, and reads a counter after a pipeline that failed. | Stricter. |
-- `TestAnExportFromBehindACutHasWhatItsRegionShows` and `TestAnExportReadsTheRegionOfItsNode` export behind a cut, and now give `--partial`. The first also demands a failure without it. `export_is_no_snapshot.py` gave way to `exportsnapshot_test.go`.
-| `TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock`, `TestADecisionThatTheNetworkDelayedLeavesALaterOne` | They must pass, and have more cases. | Their bugs are fixed. |
-| `TestAWriteBelowAnOverruledMessageIsNotLost` | The counter has a value first, which the set follows. It is still expected to fail. | An order of the calls explained the old story's outcome: the set, the message's delete, the increment. |
-| Python's `xfail` marks, and the two `todo` tests of Node.js | They fail if their bug does not show. | Stricter. |
-- `TestAHomeThatLeftARegionOfCopiesNamesItsHalt` was an expected failure. It now restores its copies as the oracle's restores do, and also demands a decision after `home resume`.
-
-Four expected failures are ordinary tests, in `cutbegins_test.go` and `overtaking_test.go`. `TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome` replaces `far_read_just_before_a_cut.py`, with a scope of two regions in place of three; one of its three timings fails without the fix. `TestAHedgedReadReportsItsWholeWait` also has sessions that have called in the region before. The oracle excuses `LOST` for a retired region's mark only while some region is gone.
-`TestUnsettledCraftedKeysShutOutNoOther` was an expected failure, and now demands that a lookup walks one key's entries. `TestKeysWithOneHashAreCrowdedOnlyUntilTheySettle` went with the refusal that it demanded.
-| `test_stream_that_is_broken_off_aborts_daphnes_connection` | Its stand-in has a server with two requests, and two more cases. | Stricter. |
-| The expected failures about Echo's error handler and a callee's fallback | Ordinary tests take their places. A new one shows a handler that had answered. | Stricter. |
-| Evictions with no flood, in the simulator's oracle | They are no longer allowed, as at 2ca5181a. So a schedule in which decisions fill a node that evicts can again be blamed, as one in 24,000 was. | The allowance covered every key for the rest of a run. |
-| The request for a resend, in the simulator's oracle | It is allowed only for a call with its client's own ID, and for a blind write only after a decision. For a decision that writes, a later decided change of TTL now counts too. | It was allowed for plain calls and messages. Seed 330011986 of 3761cfdb was asked again for such a change. |
-
-`TestTwoNodesThatHaveYetToFollowALeapBlameNoToken` was an expected failure, and is an ordinary test.
-| `turnedAwayTwice` | Each excused copy needs 2 ms of its read's time. Four reads of forty still have that excuse. | Stricter than before, though not as the first version, which a stall failed. |
-| `slowServer`, `wantReadsAt` | Unchanged: they still repeat a step, since the drivers have no fake clock. `lags.test.ts` now shows Node.js's rule for a slow server in made-up time, as Go and Python had. | Still weaker. |
-| `test_callables_result_is_stored_after_a_counter_has_ended` | It is an ordinary test. | Fixed. |
+| `TestAnExportFromBehindACutHasWhatItsRegionShows`, `TestAnExportReadsTheRegionOfItsNode` | They give `--partial`. The first also demands a failure without it. | An export now fails behind a cut. |
+| `TestAWriteBelowAnOverruledMessageIsNotLost` | The counter has a value first, which the set follows. It is still expected to fail. | An order of the calls explained the old story's outcome. |
+| `TestAHomeThatLeftARegionOfCopiesNamesItsHalt` | It restores its copies as the oracle's restores do, and also demands a decision after `home resume`. | Its bug is fixed. |
+| `far_read_just_before_a_cut.py` | `TestASessionThatMadeAFarReadJustBeforeACutWritesAtHome` replaces it, with a scope of two regions in place of three. | The script now passes. One of the story's three timings fails without the fix. |
+| `TestTombstonesThatALeaseKeepsCountAgainstTheDisk`, `TestDeletesOfAbsentKeysUnderALeaseKeepWithinTheDisk` | `TestALeaseGivesWayToTheDisk` replaces both. | The fill now fails, in place of other writes. The second's bound left out the documented 200 MiB. |
+| `TestKeysWithOneHashAreCrowdedOnlyUntilTheySettle` | It went with the refusal that it demanded. `TestUnsettledCraftedKeysShutOutNoOther` demands that a lookup walks one key's entries. | Its bug is fixed. |
 | `test_task_cannot_release_a_hold_that_its_retry_will_be_told_of` | An expected failure takes its place. | Its fix was taken out again. The test came with that fix. |
+| `turnedAwayTwice` | Each excused copy needs 2 ms of its read's time. | Stricter, but **four reads of forty still have that excuse.** |
+| `slowServer`, `wantReadsAt`, and four tests of short stalls | Unchanged. | **They still repeat a step.** |
+| `TestRedisPyPipelinesLeaveANodeAndCountOnce`, `TestAHedgedReadReportsItsWholeWait`, `TestAnExportHasTheValuesThatOnlyOneReplicaHasKept`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf`, and Daphne's broken stream | More cases or assertions. | Stricter. |
+| Expected failures whose bugs are fixed | They are ordinary tests: two of migrations, the count of writes on disk, a page of crafted keys, crashes in a checkpoint, a leading delete, a delayed decision, seven of needless refusals, Echo's error handler, a callee's fallback, and Django's counter. | |
