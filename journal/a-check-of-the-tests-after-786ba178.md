@@ -1,6 +1,6 @@
 # A check of the tests after 786ba178
 
-An independent model, which wrote none of the changes, checked the promises and the tests. Each verdict says whether it comes from reading or from a run. Runs were made at 385455f5, and at 5772d72e for the fixes in between. Each flaw was run once. The reading goes up to 1dd8f648.
+An independent model, which wrote none of the changes, checked the promises and the tests. Each verdict says whether it comes from reading or from a run. Runs were made at 385455f5, and at 5772d72e for the fixes in between. Each flaw was run once. The reading goes up to e1b3136e.
 
 ## The promises
 
@@ -79,13 +79,11 @@ This is by reading. These rows under "Wrong answers and losses" have no test tha
 
 | row | note |
 | --- | --- |
-| An earlier message erases a later hold, or an `EXPIRE` that crossed a decision is lost. | Neither half has one. |
-| A decision that got no answer undoes a later decision. | The story of a delayed resend has a blind `DEL`. |
 | A Celery retry is told that it stored a field which is gone. | The row's other half has one. |
 | TTLs end early on fast clocks, and a message beats a writer with a slow clock. | Both are beyond any fix. |
 | `EXEC` after a client has moved, redis-py's threads, a gRPC handler's header, an `EXPIRE` after two restores, a message's decision in a recovery, and a kill on a file system that proves nothing | Each row says so. |
 
-Three more had none, and have one now: a plain write that replaces a later one, a script's `ERR` after a write, and a restore that lacks an increment. Those were not run for this check.
+Five more had none, and now have. The stories of a message or an `EXPIRE` that crosses a decision, and of a decision that was given up, were run and show their bugs. The tests of a plain write that replaces a later one, a script's `ERR` after a write, and a restore that lacks an increment were not run.
 
 Each row that was removed since 51010681 has a fix and a test, but for these.
 
