@@ -276,6 +276,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [a-first-reading](a-first-reading.md) | where a newcomer to the code stumbled | current |
 | [known-issues-without-a-test](known-issues-without-a-test.md) | which have no expected failure, and why | current |
 | [tests-that-changed](tests-that-changed.md) | which tests became looser after cd69611, and whether they had to | current |
+| [a-check-of-the-tests-after-786ba178](a-check-of-the-tests-after-786ba178.md) | an independent check of later changes to tests and promises | current |
 | [shorter-ci](shorter-ci.md) | what made CI long, and lanes for the fault suite | open |
 | [waiting-for-a-calm-machine](waiting-for-a-calm-machine.md) | how timed tests keep out of the host's busy spells, and of each other's way | current |
 | [a-ratio-of-two-tails](a-ratio-of-two-tails.md) | how a cut's cost to local sessions is told from the host's noise, and now in virtual time | current |
