@@ -1,6 +1,6 @@
 # What became of each known bug of the clients
 
-These were open at 2ca5181a, or were found in the fixes since. A proof is an argument in the journal, not a machine's.
+These were open at 2ca5181a, or were found in the fixes since. A proof is an argument in the journal, not a machine's. The finders' 25 scripts for the other bugs of the clients all passed on real processes at 1dd8f648.
 
 | bug | outcome | where | test of what is open |
 | --- | --- | --- | --- |
