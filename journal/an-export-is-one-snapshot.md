@@ -61,3 +61,7 @@ An independent model testing this change renewed one key's TTL 10,000 times duri
 ## Tests
 
 Those of `cmd/waypoint/exportsnapshot_test.go`, and `TestAFreezeKeepsItsViewAtEveryReplicaUntilItLapses`. We also played 1,200 random schedules, with scopes or decisions in two thirds, while every node froze its region. None gave a wrong answer or a needless error. Fifteen missed the oracle's limits for freeing memory or sealing a region, which are shorter than a freeze.
+
+## Crossed counters during an export
+
+An independent model testing these fixes gave 16 busy counters one far `DEL` each, and ran an export. After 20 s the node made 370 to 490 decisions a second, against 8,300 without the deletes. By reading, the delete cannot settle while the view is frozen, and each tick copies all of the key's unsettled entries to see whether its crossing has ended. No answer was wrong, and no read took over 23 ms. No fix was tried.
