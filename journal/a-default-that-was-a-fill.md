@@ -28,8 +28,6 @@ A call that found a value just before it filled had also told the cache that the
 
 **What is left.** Racing callables still leave a miss, and so do constants while the home is out of reach: the two sides of a cut cannot agree. `test_racing_callables_leave_one_of_their_results` is expected to fail.
 
-A callable's result is also not stored for a minute after a decided value of its key has ended, since [such a key takes no fill](a-row-that-a-decision-touched.md). An `incr` that followed then raised `ValueError`. The client cannot tell that from a fill that lost to a delete, so it must not store the first result. To run the callable again at once would make such keys decided ones on a site that has only rows.
+A callable's result is also not stored for a minute after a decided value of its key has ended, since [such a key takes no fill](a-row-that-a-decision-touched.md). An `incr` that follows then raises `ValueError`. The client cannot tell that from a fill that lost to a delete, so it would have to run the callable again behind a placeholder. The value would then be a decided one, whose end would bar the next fill too. We built it for `incr` alone, which ran the callable again and then added its delta. An independent model testing that found a count of 3 for 2 rows, on 10 of 10 keys: the caller had inserted its row in between. So it was taken out. `test_callables_result_is_stored_after_a_counter_has_ended` is expected to fail.
 
-So only an `incr`, which is a decision anyway, does that. If it finds no value straight after a `get_or_set` of its key, with the session's token unchanged, it stores a placeholder, runs the callable again, and replaces the placeholder by compare-and-set. A delete meanwhile removes the placeholder. Until the minute is over, or some `incr` comes, each `get_or_set` still runs its callable.
-
-**Tests.** `test_callables_result_is_stored_after_a_counter_has_ended`, `test_increment_brings_back_no_callables_result_that_was_deleted`, `test_racing_constants_leave_the_first_in_both_regions`, `test_constant_waits_for_its_home_only_if_no_fill_can_store_it` and `test_call_that_finds_a_result_as_it_is_about_to_fill_cancels_none`.
+**Tests.** `test_racing_constants_leave_the_first_in_both_regions`, `test_constant_waits_for_its_home_only_if_no_fill_can_store_it` and `test_call_that_finds_a_result_as_it_is_about_to_fill_cancels_none`.

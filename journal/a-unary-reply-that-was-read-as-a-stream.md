@@ -8,7 +8,7 @@
 
 **Fix.** One that succeeds sends it in the header too. The caller could not read ahead to the trailer, since a real stream may never end.
 
-**Cost.** One more token in each such reply, and one more merge; not measured.
+**Cost.** One more token in each such reply, and one more merge; not measured. An independent model testing the fix found that the header commits the call. So an `Aborted` from an interceptor further out is no longer retried, and 10 of 20 such calls failed. That is milder than a stale read, so the fix stays.
 
 **What is left.** A unary handler that sends its header early still has only the trailer. So does a call that fails, but there the error comes with the trailer.
 

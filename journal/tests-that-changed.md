@@ -610,5 +610,5 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | `turnedAwayTwice` | Each excused copy needs 2 ms of its read's time. | Stricter, but **four reads of forty still have that excuse.** |
 | `slowServer`, `wantReadsAt`, and four tests of short stalls | Unchanged. | **They still repeat a step.** |
 | `TestRedisPyPipelinesLeaveANodeAndCountOnce`, `TestAHedgedReadReportsItsWholeWait`, `TestAnExportHasTheValuesThatOnlyOneReplicaHasKept`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf`, and Daphne's broken stream | More cases or assertions. | Stricter. |
-| Expected failures whose bugs are fixed | They are ordinary tests: two of migrations, the count of writes on disk, a page of crafted keys, crashes in a checkpoint, a leading delete, a delayed decision, seven of needless refusals, Echo's error handler, a callee's fallback, and Django's counter. | |
+| Expected failures whose bugs are fixed | They are ordinary tests: two of migrations, the count of writes on disk, a page of crafted keys, crashes in a checkpoint, a leading delete, a delayed decision, seven of needless refusals, Echo's error handler, and a callee's fallback. | |
 | `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn` | Its two cases with a length are expected failures. No second model has read this. | They had demanded the bug. |

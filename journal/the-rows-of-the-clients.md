@@ -25,7 +25,7 @@ These were open at 2ca5181a, or were found in the fixes since. A proof is an arg
 | A caller misses what Echo's error handler wrote. | Fixed, unless the handler had answered or the write went to another region | [here](echos-error-handler.md) | `TestTokenCoversAnErrorHandlerBehindAnAnswer` |
 | A broken stream looks whole under Daphne, or hangs under Granian. | Fixed, and a proof for the second | [here](granian-and-daphne.md) | An ordinary test demands Granian's wait |
 | Racing calls of `get_or_set` leave a miss. | An attempt that failed | [here](a-default-that-was-a-fill.md#callables) | `test_racing_callables_leave_one_of_their_results` |
-| An `incr` after `get_or_set` raises `ValueError`. | Fixed | [here](a-default-that-was-a-fill.md#callables) | |
+| An `incr` after `get_or_set` raises `ValueError`. | An attempt that failed | [here](a-default-that-was-a-fill.md#callables) | `test_callables_result_is_stored_after_a_counter_has_ended` |
 | An Express login ends at 30 days. | Fixed, unless its user makes no request by then | [here](an-express-login-that-ended-at-30-days.md) | In `logins.test.ts` |
 | A Django logout loses to a fast clock. | Proof | [here](what-no-client-can-know.md) | `test_unseen_logout_on_a_slow_clock_outlasts_a_long_session` |
 | A Celery retry believes a decision that was undone. | Fixed, and an attempt that failed for a release after `retry` | [here](stamps-of-retries-and-copies.md#a-retry-believed-a-decision-that-had-been-undone) | `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` |

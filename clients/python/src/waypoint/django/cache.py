@@ -1,13 +1,12 @@
 """A Django cache back end. What Waypoint cannot do right fails with UNSUPPORTED, and is never approximated."""
 
 import pickle
-import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import cache
 from itertools import islice
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NoReturn
 
 from asgiref.sync import sync_to_async
 from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
@@ -18,11 +17,9 @@ from .._load import Declined
 from .._words import px_option, ttl_millis
 from ..client import Client
 from ..errors import WaypointError
-from ..session import Session
 from . import _signed, _unsigned
 
 _KEYS_PER_READ = 4096
-_PLACEHOLDER, _PLACEHOLDER_MS = b"making ", 60_000  # it has no signature, so it is a miss
 
 
 @cache
@@ -46,16 +43,6 @@ class _Answered(Declined):
         self.data = data
 
 
-class _Unstored(NamedTuple):
-    """A `get_or_set` of a callable, whose fill may have left a miss."""
-
-    name: str
-    make: Callable[[], bytes]
-    ttl: float | None
-    token: str
-    """That of its session afterwards. Any write or hop since would have changed it."""
-
-
 class WaypointCache(BaseCache):
     """LOCATION lists servers, the nearest first. OPTIONS are those of Client, or {"client": a_client}.
 
@@ -69,7 +56,6 @@ class WaypointCache(BaseCache):
         addrs = tuple(addr.strip() for addr in (location.split(",") if isinstance(location, str) else location))
         self.client: Client = options.get("client") or _shared_client(addrs, tuple(options.items()))
         self._trust_unsigned = params.get("TRUST_UNSIGNED") is True
-        self._unstored: _Unstored | None = None
 
     def get(self, key: str, default: Any = None, version: int | None = None) -> Any:
         pickled = self._get_pickle(self.make_key(key, version))
@@ -130,8 +116,6 @@ class WaypointCache(BaseCache):
             if not callable(default) and self._get_pickle(name) is None:  # it was not
                 add_constant(quick=False)
             pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
-            if callable(default):
-                self._unstored = _Unstored(name, make, ttl, Session.current().export())
         except _Answered as answered:
             pickled = answered.data
         return pickle.loads(pickled)
@@ -170,14 +154,9 @@ class WaypointCache(BaseCache):
     def incr(self, key: str, delta: int = 1, version: int | None = None) -> Any:
         """Loses no concurrent increment. The sum must be signed, so it is stored by compare-and-set."""
         name = self.make_key(key, version)
-        unstored, self._unstored = self._unstored, None
-        if unstored and (unstored.name, unstored.token) != (name, Session.current().export()):
-            unstored = None
         stored = self.client.get(name)
         if self._pickle_in(name, stored) is None:  # an `add` may have yet to reach this region
             stored = self.client.do(name, "GET")
-        if unstored and self._pickle_in(name, stored) is None:
-            stored = self._store_anew(unstored)
         for _ in self._attempts():
             if stored is None or (pickled := self._pickle_in(name, stored)) is None:
                 raise ValueError(f"Key '{key}' not found")
@@ -187,22 +166,6 @@ class WaypointCache(BaseCache):
             if stored == expected:
                 return total
         raise _contended()
-
-    def _store_anew(self, call: _Unstored) -> bytes | None:
-        """Finishes a `get_or_set` by decisions, and returns what its key then has.
-
-        The first result may be of a row that was deleted meanwhile. So the callable runs again behind a placeholder,
-        which a delete would remove.
-        """
-        own = _PLACEHOLDER + secrets.token_hex(8).encode()
-        held: bytes = self.client.do(call.name, "SET", own, "NX", "GET", "PX", _PLACEHOLDER_MS) or own
-        if not held.startswith(_PLACEHOLDER):
-            return held
-        signed = _signed.sign(call.name, call.make())
-        old: bytes | None = self.client.do(
-            call.name, "SET", signed, "IFEQ", held, "GET", *px_option(ttl_millis(call.ttl))
-        )
-        return signed if old == held else old
 
     def touch(self, key: str, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
         name, ttl = self.make_key(key, version), self._ttl(timeout)
