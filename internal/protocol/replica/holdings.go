@@ -185,7 +185,7 @@ func (s *holdings) gapOrigins() (origins uint8) {
 // region's, if r passed them on.
 func (s *holdings) holes(r stamp.Region) uint8 {
 	final := s.env.Final[r]
-	if s.env.Sealed&(1<<r) == 0 || s.gap.High()[r] <= final {
+	if s.env.Sealed&(1<<r) == 0 || !s.gap.Open() || s.gap.High()[r] <= final {
 		return 0
 	}
 	origins := s.gapOrigins() & s.liveRemotes() &^ s.env.Retired
