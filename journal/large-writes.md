@@ -29,3 +29,9 @@ A write that no replica will take gives its share back, or a group that is down 
 The budget is each entry server's own, and ends with the reply. What bounds the entries that replicas then hold is [their headroom](headroom.md).
 
 After a region is restored from a backup, the writes that it gets back from other regions are committed again as its own, and those cannot wait on disk. If they do not fit, the node passes its limit: 158% in schedule 40169 at a90a5c2. They now [wait once they settle](settling-into-full-memory.md), but [not before](a-salvage-and-memory.md).
+
+## A thin margin
+
+In one full run at 17fa1fac, the `MSET` case of `TestLargeWritesStayWithinTheLimit` occupied 421 MiB of the 420 allowed. Eighteen more runs took 367 to 407 MiB, and twelve at 51010681 took 369 to 396. So the means are alike, and we cannot tell whether the spread has grown.
+
+Lowering the collector's soft limit from 40% to 30% changed nothing: six runs took 368 to 401 MiB. We infer that the heap is mostly live, with [commands that have arrived and wait](room-for-every-reply.md), which no budget counts. The test is unchanged.
