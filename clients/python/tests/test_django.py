@@ -472,3 +472,16 @@ def test_callables_result_is_stored_after_a_counter_has_ended(cluster: Cluster) 
         cache = caches["default"]
         assert cache.add("views again", 1) and cache.touch("views again", 0)
         assert (cache.get_or_set("views again", lambda: 5), cache.incr("views again")) == (5, 6)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the logout cannot know how long its mark must last")
+def test_unseen_logout_on_a_slow_clock_outlasts_a_long_session(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}):
+        (login := logged_in()).set_expiry(4 * settings.SESSION_COOKIE_AGE)
+        login.save()
+        behind_the_cut = SessionStore(login.session_key)
+        monkeypatch.setattr(behind_the_cut, "_latest", lambda *keys: [None] * len(keys))
+        monkeypatch.setattr(behind_the_cut, "_remove", lambda _: None)  # as if it lost to a login on a fast clock
+        behind_the_cut.flush()
+        fake.advance(3 * settings.SESSION_COOKIE_AGE)
+        assert SessionStore(login.session_key).load() == {}
