@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 )
@@ -61,6 +62,11 @@ func (c *conn) wpAtomic(args [][]byte) error {
 		return err
 	}
 	keys := keysOf(changes)
+	size := 0
+	for i := range changes {
+		size += 2*len(changes[i].Key) + len(changes[i].Value) // prepare copies the keys too
+	}
+	r.buf = slices.Grow(r.buf, size) // at once, or the copies would keep each buffer that it outgrew
 	for i := range changes {
 		changes[i].Key, changes[i].Value = r.keep(changes[i].Key), r.keep(changes[i].Value)
 	}

@@ -83,6 +83,19 @@ func (c *atomic) check(g *Gateway) error {
 	for i := range named {
 		c.Keys = append(c.Keys, named[i].Key)
 	}
+	if err := c.encode(last); err != nil {
+		return err
+	}
+	err := c.write.check(g)
+	c.writeBytes = len(c.commit)
+	if c.ID != (stamp.Version{}) { // writes that were given one ID must not share a commit record
+		c.digest, c.tooLateAt = keyspace.Hash(c.commit), c.firstExpiry()
+	}
+	return err
+}
+
+// encode gives the write its own copy of its last changes.
+func (c *atomic) encode(last []Change) error {
 	commit := wire.EncodeChanges(last)
 	if len(commit) > keyspace.MaxValueBytes {
 		return errAtomicSize
@@ -94,12 +107,8 @@ func (c *atomic) check(g *Gateway) error {
 	for i := range changes {
 		changes[i].Packed = last[i].Packed
 	}
-	err = c.write.check(g)
-	c.atomicWrite, c.writeBytes = &atomicWrite{commit: commit, changes: changes}, len(commit)
-	if c.ID != (stamp.Version{}) { // writes that were given one ID must not share a commit record
-		c.digest, c.tooLateAt = keyspace.Hash(commit), c.firstExpiry()
-	}
-	return err
+	c.atomicWrite = &atomicWrite{commit: commit, changes: changes}
+	return nil
 }
 
 // firstExpiry returns when the first TTL ends of a write that MustLive, or zero.
@@ -114,7 +123,14 @@ func (c *atomic) firstExpiry() (at stamp.Time) {
 
 func (c *atomic) admit(g *Gateway) (final bool, err error) {
 	// Its values are logged in the commit record, and then under each key.
-	if final, err = g.admitWrite(&c.write, 2*ifLarge(c.writeBytes)); err == nil && !g.takeTurn(c) {
+	final, err = g.admitWrite(&c.write, 2*ifLarge(c.writeBytes))
+	switch {
+	case c.writeBytes > largeBytes && !c.charge.admitted:
+		c.atomicWrite = nil // no budget counts a copy while it is held
+	case err == nil && c.atomicWrite == nil:
+		err = c.encode(lastChanges(c.Changes))
+	}
+	if err == nil && !g.takeTurn(c) {
 		err = errNoTurn
 	}
 	return final, err

@@ -84,6 +84,22 @@ func ParseCommand(buf []byte, args [][]byte) (_ [][]byte, n int, err error) {
 	return args, at, nil
 }
 
+// Lacks returns how many more bytes, at the least, a command needs that ParseCommand found incomplete.
+func Lacks(buf []byte) int {
+	if !bytes.HasPrefix(buf, []byte{'*'}) {
+		return 1
+	}
+	_, at, _ := parseLength(buf, 1, "multibulk")
+	for at != 0 && at < len(buf) {
+		size, start, _ := parseLength(buf, at+1, "bulk")
+		if start == 0 {
+			break
+		}
+		at = start + int(size) + 2
+	}
+	return max(at-len(buf), 1)
+}
+
 // parseLength reads digits and CRLF from buf[at:], and returns the number and
 // the offset after it. That offset is 0 if the line is incomplete or invalid.
 func parseLength(buf []byte, at int, what string) (length int64, next int, err error) {

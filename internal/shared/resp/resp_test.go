@@ -35,6 +35,14 @@ func TestParseCommandWaitsForTheLastByte(t *testing.T) {
 	}
 }
 
+func TestACommandLacksTheRestOfItsArgument(t *testing.T) {
+	for in, want := range map[string]int{"": 1, "GET k": 1, "*2": 1, "*2\r\n$3\r\nG": 4, "*2\r\n$3\r\nGET\r\n": 1, "*2\r\n$3\r\nGET\r\n$10": 1, "*2\r\n$3\r\nGET\r\n$10\r\n": 12} {
+		if got := Lacks([]byte(in)); got != want {
+			t.Errorf("%q lacks %d bytes; want %d", in, got, want)
+		}
+	}
+}
+
 func TestParseCommandNamesTheFault(t *testing.T) {
 	full := string(AppendBulk(nil, make([]byte, MaxBulkBytes)))
 	for _, c := range [][2]string{

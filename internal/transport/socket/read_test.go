@@ -5,9 +5,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 func connect(t *testing.T) (*Conn, net.Conn) {
@@ -88,5 +92,33 @@ func TestPollingReadsInPlaceOfServe(t *testing.T) {
 	close(s.resume)
 	if err := <-served; !errors.Is(err, refusal) {
 		t.Errorf("Serve ended with %v", err)
+	}
+}
+
+func TestALongMessageTakesLittleMoreThanItsSize(t *testing.T) {
+	runtime.GC() // twice, which empties the pool of what other tests have grown
+	runtime.GC()
+	value := strings.Repeat("v", 1<<20)
+	command := resp.AppendCommand(nil, "MSET", "a", value, "b", value, "c", value)
+	c, far := connect(t)
+	go func() {
+		defer far.Close()
+		_, _ = far.Write(bytes.Repeat(command, 3)) // the reader misses what fails
+	}()
+	whole := 0
+	_ = c.Serve(func(data []byte) (used int, err error) { // it ends with the stream
+		if cap(data) > len(command)*5/4+bufferBytes {
+			t.Errorf("%d bytes are in a buffer of %d", len(data), cap(data))
+		}
+		if bytes.HasPrefix(data, command) {
+			whole, used = whole+1, len(command)
+		}
+		if len(data)-used >= bufferBytes {
+			c.Expect(resp.Lacks(data[used:]))
+		}
+		return used, nil
+	})
+	if whole != 3 {
+		t.Errorf("%d commands came", whole)
 	}
 }
