@@ -34,4 +34,4 @@ After a region is restored from a backup, the writes that it gets back from othe
 
 In one full run at 17fa1fac, the `MSET` case of `TestLargeWritesStayWithinTheLimit` occupied 421 MiB of the 420 allowed. Eighteen more runs took 367 to 407 MiB, and twelve at 51010681 took 369 to 396. So the means are alike, and we cannot tell whether the spread has grown.
 
-Lowering the collector's soft limit from 40% to 30% changed nothing: six runs took 368 to 401 MiB. We infer that the heap is mostly live, with [commands that have arrived and wait](room-for-every-reply.md), which no budget counts. The test is unchanged.
+Lowering the collector's soft limit from 40% to 30% changed nothing: six runs took 368 to 401 MiB. We infer that the heap is mostly live, with [commands that have arrived and wait](room-for-every-reply.md), which no budget counts. A profile bore that out, and [the margin is now 50 MiB](commands-that-waited-in-three-copies.md). The test is unchanged.
