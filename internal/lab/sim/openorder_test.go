@@ -121,12 +121,11 @@ func TestAChangeOfTTLThatCrossedADecisionOutlastsACrashOfTheHome(t *testing.T) {
 	})
 }
 
-func TestADecisionThatWasGivenUpAtOnceLeavesALaterOne(t *testing.T) {
-	expectFailure(t, "a decision that was given up within 100 ms", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+func TestADecisionThatWasGivenUpAndLandsAtOnceLeavesALaterOne(t *testing.T) {
+	expectFailure(t, "a decision that lands within 100 ms", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
 		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
 		w.runFor(20 * ms)
 		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
-		w.runFor(second)
 		w.attempt(m, delayed)
 		w.expectSeat("later")
 	})

@@ -369,3 +369,14 @@ func TestDecisionsOutlastTheDeleteOfAMessageWhoseStampLeadsTheClock(t *testing.T
 		w.expectSeat("held")
 	})
 }
+
+func TestADecisionThatWasGivenUpAtOnceLeavesALaterOne(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
+		w.runFor(20 * ms)
+		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
+		w.runFor(second)
+		w.attempt(m, delayed)
+		w.expectSeat("later")
+	})
+}

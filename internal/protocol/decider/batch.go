@@ -134,7 +134,7 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 		d.end(c, again)
 		return true
 	}
-	if c.undoesLaterWrite(cell) {
+	if c.undoesLaterWrite(cell, b.Time) {
 		d.refuse(c, wire.Outdated)
 		return true
 	}

@@ -69,9 +69,9 @@ func (c *cell) lastChanged() stamp.Time { return max(c.dates.Made.Time, c.dates.
 func (c *cell) lastSent() stamp.Time { return cmp.Or(c.dates.Sent.Time, c.lastChanged()) }
 
 // undoesLaterWrite reports whether a call that may have been given up finds a write from after that. Unless it has waited
-// in a pause, another decision counts only if it was sent well after this one. An overloaded cluster keeps its calls in that
-// order, and so does not have each on a busy key sent twice.
-func (c *call) undoesLaterWrite(cell *cell) bool {
+// in a pause, another decision counts only if it was sent later, and this one has been much longer on its way. An overloaded
+// cluster delays its calls alike, and so does not have each on a busy key sent twice.
+func (c *call) undoesLaterWrite(cell *cell, now stamp.Time) bool {
 	written := cell.base.Version.Time
 	switch {
 	case !c.writes || c.Wanted == 0:
@@ -79,8 +79,8 @@ func (c *call) undoesLaterWrite(cell *cell) bool {
 	case c.Watch != nil || keycmd.UndoesNothing(c.command(), cell.state.Found):
 	case c.AfterPause:
 		written = max(written, cell.lastChanged())
-	default:
-		written = max(written, cell.lastSent()-nodeview.ReadWait)
+	case now-c.Wanted > min(now, cell.lastChanged())-cell.lastSent()+nodeview.ReadWait:
+		written = max(written, cell.lastSent())
 	}
 	return c.Wanted < written
 }
