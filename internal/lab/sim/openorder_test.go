@@ -76,17 +76,6 @@ func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
 	})
 }
 
-func TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold(t *testing.T) {
-	expectFailure(t, "a delete that leads the clock a little", "wrong value", Chaos, []int{3, 3}, func(p *plan) { p.lan = 100 }, func(w *world) {
-		w.runFor(second)
-		del := w.seatOp(gateway.Del, nil)
-		del.ID.Time += 3 * ms
-		w.insist(w.regions[1][0], del)
-		w.expectReply(w.regions[0][0], w.seatDecision("SET", "held", "NX"), "OK")
-		w.expectSeat("held")
-	})
-}
-
 func TestAMessageAboveASetThatCrossedTooLeavesALaterHold(t *testing.T) {
 	expectFailure(t, "a message above an ordinary write", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
 		w.across(func(home, far *machine) {

@@ -380,3 +380,14 @@ func TestADecisionThatWasGivenUpAtOnceLeavesALaterOne(t *testing.T) {
 		w.expectSeat("later")
 	})
 }
+
+func TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.lan = 100 }, func(w *world) {
+		w.runFor(second)
+		del := w.seatOp(gateway.Del, nil)
+		del.ID.Time += 3 * ms
+		w.insist(w.regions[1][0], del)
+		w.expectReply(w.regions[0][0], w.seatDecision("SET", "held", "NX"), "OK")
+		w.expectSeat("held")
+	})
+}
