@@ -42,24 +42,6 @@ func TestAResendThatTheNetworkDelayedLeavesALaterIncrement(t *testing.T) {
 	})
 }
 
-func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T) {
-	expectFailure(t, "an atomic delete that crosses a hold", "the holder read", Chaos, []int{3, 3}, asItIs, func(w *world) {
-		far, write := w.regions[1], gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
-		var held *gateway.Op
-		w.across(func(home, _ *machine) {
-			acknowledged := false
-			write.Done = func(op *gateway.Op) {
-				acknowledged = op.Err == nil
-				w.cutPipes(second, pipesBetween(far[:1], w.machines)...)
-			}
-			far[0].submit(&write)
-			w.stepUntil("the write", func() bool { return acknowledged })
-			held = w.insist(home, w.seatDecision("SET", "held", "NX"))
-		})
-		w.expectHeldThroughout(held, far[1:])
-	})
-}
-
 func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
 	expectFailure(t, "a write that arrives after a mend", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
 		var slow gateway.Op

@@ -7,7 +7,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -139,7 +138,7 @@ func (g *Gateway) resolveMarks(l *look) bool {
 	}
 	verb, asked := l.request.Verb, len(l.commits) > 0
 	if verb == wire.Snapshot && !slices.ContainsFunc(l.marks, func(m wire.KeyMark) bool { return !g.askedFor(l, m) }) {
-		l.overlay(g.home)
+		l.overlay(g)
 		return true
 	}
 	g.askForCommits(l)
@@ -181,7 +180,7 @@ func (g *Gateway) peekAtCommits(l *look) {
 }
 
 // overlay gives each marked key the value of its highest mark that has committed.
-func (l *look) overlay(home stamp.Region) {
+func (l *look) overlay(g *Gateway) {
 	decoded := map[*commitLookup][]Change{}
 	for _, m := range l.marks { // each key's are in ascending order
 		commit, result := l.commitOf(m.Mark), &l.Results[m.Key]
@@ -197,13 +196,13 @@ func (l *look) overlay(home stamp.Region) {
 			change = changes[i]
 		}
 		record := change.Record(m.Version)
-		if change.Retimes != nil && !result.yieldsTo(&record) || l.outlasts(result, &record) {
+		if change.Retimes != nil && !result.yieldsTo(&record) || l.outlasts(g, &m, record) {
 			continue
 		}
 		l.show(result, l.Keys[m.Key], record)
 		// A slower node must not show a value that has just been seen to expire; see readrule/expiry.go.
 		if now := l.request.Now; record.Expires <= now && record.Expires > max(l.Token.Cut.Max(), l.past.Max(), now-nodeview.MaxLead) {
-			l.past.Raise(home, max(record.Expires, l.request.Cut[home]))
+			l.past.Raise(g.home, max(record.Expires, l.request.Cut[g.home]))
 		}
 		if l.is(writes) {
 			l.unapplied = &atomicWrite{mark: m.Mark, changes: []Change{change}}

@@ -98,10 +98,14 @@ func (g *Gateway) outdated(op *Op, p *part) error {
 	return g.askAgain(op)
 }
 
-// outlasts reports whether a read has found a result that overrules a message's write, which is only in a commit record.
+// outlasts reports whether a read has found a result that overrules a write, which is only in a commit record.
 // A decision must instead have that applied, so that the key's home can judge it.
-func (l *look) outlasts(found *Result, record *mvcc.Record) bool {
-	return l.Kind != Decide && found.outline != nil && mvcc.Overrules(found.outline, record)
+func (l *look) outlasts(g *Gateway, m *wire.KeyMark, record mvcc.Record) bool {
+	found := l.Results[m.Key].outline
+	if m.First.At != 0 && mvcc.KindOf(&record) == mvcc.Delete {
+		record.Expires = m.First.DatesDelete(g.env.Scopes.HomeOf(l.Keys[m.Key], g.env.Map).Region)
+	}
+	return l.Kind != Decide && found != nil && mvcc.Overrules(found, &record)
 }
 
 // committedTooLate reports whether a write or its marks were confirmed only after its ID had lapsed.

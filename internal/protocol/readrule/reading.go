@@ -142,9 +142,14 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 func (rd *Reading) showMarks(hash uint64, key []byte) (marked bool) {
 	reply := &rd.Reply
 	for _, mark := range rd.keys.Marks(hash, key, &rd.View, rd.key.Record.Version) {
-		if !mvcc.Predates(&mvcc.Record{Version: mark.Version}, rd.st.HidesBelow) {
-			reply.Marks, marked = append(reply.Marks, wire.KeyMark{Key: len(reply.Values), Mark: mark}), true
+		if mvcc.Predates(&mvcc.Record{Version: mark.Version}, rd.st.HidesBelow) {
+			continue
 		}
+		found := wire.KeyMark{Key: len(reply.Values), Mark: mark}
+		if mvcc.Outdates(&rd.key.Record, mark.Version) {
+			found.First = rd.keys.MarkingOf(hash, key, mark.Version)
+		}
+		reply.Marks, marked = append(reply.Marks, found), true
 	}
 	if marked && rd.req.Verb == wire.Snapshot {
 		reply.Until.Limit(&rd.View.At)

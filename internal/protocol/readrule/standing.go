@@ -60,6 +60,7 @@ type Versions interface {
 	Rival(hash uint64, key []byte, fill *mvcc.Record, view *mvcc.View) *mvcc.Entry
 	Changer(hash uint64, key []byte, value *mvcc.Record, view *mvcc.View) *mvcc.Entry
 	Marks(hash uint64, key []byte, view *mvcc.View, above stamp.Version) []mvcc.Mark
+	MarkingOf(hash uint64, key []byte, version stamp.Version) mvcc.Marking
 	OutlineOf(hash uint64, key []byte, shown mvcc.Record, e *mvcc.Entry, view *mvcc.View) *mvcc.Record
 	KeepHidden(hash uint64, key []byte, record *mvcc.Record, view *mvcc.View, until *stamp.Vector)
 	SettledPast(hash uint64, r *mvcc.Record) stamp.Vector

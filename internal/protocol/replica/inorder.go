@@ -50,8 +50,7 @@ func (s *writes) deletesAhead(req *wire.Request) bool {
 	return version.Time > s.env.Present() && !s.decisions.isHomeOf(req.Keys[0])
 }
 
-// markedAt returns when an atomic write's delete counts as logged, or zero if that is now. It may be applied long after
-// its acknowledgement, and by any region, so it goes by its first mark. A decision has seen those of its own region.
+// markedAt returns when an atomic write's delete counts as logged, or zero if that is now.
 func (s *writes) markedAt(req *wire.Request, e *mvcc.Entry) stamp.Time {
 	if req.Write.Step != wire.ApplyStep || mvcc.KindOf(&e.Record) != mvcc.Delete {
 		return 0
@@ -60,11 +59,7 @@ func (s *writes) markedAt(req *wire.Request, e *mvcc.Entry) stamp.Time {
 	if home == s.home && s.crossings.Latest() == 0 { // no result is to overrule it
 		return 0
 	}
-	at, region := s.store.FirstMarked(e.Hash, e.Key, e.Version)
-	if region == home {
-		return 0
-	}
-	return at
+	return s.store.FirstMarked(e.Hash, e.Key, e.Version).DatesDelete(home)
 }
 
 // mayLackResults reports whether the group is known to decide, or the replica would not have heard of that.

@@ -243,6 +243,11 @@ func (rd *Reader) Marks(_ uint64, key []byte, view *View, above stamp.Version) [
 	return held.distinct()
 }
 
+// MarkingOf is the Store's.
+func (rd *Reader) MarkingOf(_ uint64, key []byte, version stamp.Version) Marking {
+	return rd.chain.datedMarks(key, &rd.settled).first(version)
+}
+
 // OutlineOf is the Store's.
 func (rd *Reader) OutlineOf(_ uint64, key []byte, shown Record, e *Entry, view *View) *Record {
 	return rd.chain.outline(key, &rd.settled, shown, e, view)
