@@ -27,7 +27,8 @@ func (w *world) forCrossedKeys(m *machine, op func() gateway.Op, judge func(*gat
 	}
 }
 
-func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T) {
+// waysToDisturbTheHome are for a cluster whose first region decides.
+func waysToDisturbTheHome() map[string]func(*world) {
 	together := func(stop func(*machine)) func(*world) {
 		return func(w *world) {
 			for _, m := range w.regions[0][:3] {
@@ -49,7 +50,7 @@ func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T
 		}
 	}
 	crash := func(m *machine) { m.stop(ms) }
-	for name, disturb := range map[string]func(*world){
+	return map[string]func(*world){
 		"crashes in turn":  inTurn(crash),
 		"crashes together": together(crash),
 		"planned restarts": together((*machine).stopAsPlanned),
@@ -69,7 +70,11 @@ func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T
 			together(crash)(w)
 		},
 		"a move of the home": func(w *world) { w.changeHomes(topology.HomeChange{Do: topology.SetHome, Region: 1}) },
-	} {
+	}
+}
+
+func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T) {
+	for name, disturb := range waysToDisturbTheHome() {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.LogBytes = 600 }, func(w *world) {
 				home, far, anyway := w.regions[0][0], w.regions[1][0], func(*gateway.Op) {}

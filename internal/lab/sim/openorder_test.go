@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
@@ -68,27 +67,6 @@ func TestAMessageAboveASetThatCrossedTooLeavesALaterHold(t *testing.T) {
 			w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
 		})
 		w.expectSeat("held")
-	})
-}
-
-func TestAChangeOfTTLThatCrossedADecisionOutlastsACrashOfTheHome(t *testing.T) {
-	expectFailure(t, "a crossed change of TTL", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
-		home := w.regions[0]
-		w.insist(home[0], w.seatOp(gateway.Set, []byte("5")))
-		w.across(func(_, far *machine) {
-			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 2 * second})
-			w.expectReply(home[0], w.seatDecision("INCR"), "6")
-		})
-		crossed := w.now + w.offset
-		w.stepUntil("the change", func() bool {
-			return !slices.ContainsFunc(home, func(m *machine) bool { return m.node.Status().Replicas[0].Watermark[1] <= crossed })
-		})
-		for _, m := range home {
-			w.crashFor(m, 10*ms)
-		}
-		w.awaitReady()
-		w.runFor(2 * second)
-		w.expectSeat("")
 	})
 }
 

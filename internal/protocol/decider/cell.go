@@ -79,7 +79,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	if !c.state.Found {
 		c.dates.Source, c.dates.Created = stamp.Version{}, stamp.Version{}
 	}
-	if d.retimeCell(c, &base, b) || undone != nil {
+	if d.retimeCell(c, &base, found.Retiming, b) || undone != nil {
 		c.changed = true
 		b.addResult(c)
 		b.Past.Merge(&c.past)

@@ -14,38 +14,13 @@ import (
 // has the version of the value that the decision read, but must not be lost. No order of versions can
 // put that right, so the home does: it writes the result again, above the write or with that deadline.
 //
-// Each of its replicas notes a crossing as the second of the two arrives. Decisions allow for it
+// Each replica notes a crossing as the second of the two arrives. Decisions allow for it
 // from then on, and a batch mends it even if no call comes.
 
 // crossing is a key that may need that.
 type crossing struct {
-	// retiming is the latest change of the TTL of a result's source.
-	retiming retiming
 	// dueAt is when it was first found that a batch could mend it, or zero.
 	dueAt stamp.Time
-}
-
-type retiming struct {
-	source, id stamp.Version
-	expires    stamp.Time
-	past       stamp.Vector
-}
-
-// missedBy reports whether a record is a result that still has the deadline from before the change.
-// One that was decided after the new deadline must not end by it.
-func (t *retiming) missedBy(r *mvcc.Record) bool {
-	if t.source == (stamp.Version{}) || !mvcc.Decided(r) {
-		return false
-	}
-	dates := mvcc.DatesOf(r)
-	return dates.Source == t.source && dates.Retimed.Less(t.id) && (t.expires == 0 || mvcc.DateOf(r).Time < t.expires)
-}
-
-func (d *Decider) crossingOf(key []byte) *crossing {
-	if d.crossings[string(key)] == nil {
-		d.crossings[string(key)] = new(crossing)
-	}
-	return d.crossings[string(key)]
 }
 
 // MayMend reports whether this region is a key's home, and needs no operator's word to decide it.
@@ -54,21 +29,17 @@ func (d *Decider) MayMend(key []byte) bool {
 	return rule.Region == d.home && !d.Halted() && !d.homes().Awaits(rule.Halt.At) && d.unreleased(&rule).At == 0
 }
 
-// Crossed says that a result may overrule a key's record. The replica repeats that until it is mended.
+// Crossed says that a key may need that. The replica repeats it until the key is mended.
 func (d *Decider) Crossed(key []byte) {
 	if len(d.crossings) < maxMending {
-		d.crossingOf(key)
+		d.CrossedByRetiming(key)
 	}
 }
 
-// CrossedByRetiming notes a change of TTL, with the past of its readers, if a result has missed it.
-func (d *Decider) CrossedByRetiming(key []byte, result, change *mvcc.Record, past stamp.Vector) {
-	t := retiming{source: change.Version, id: mvcc.RetimedBy(change), expires: change.Expires, past: past}
-	if !t.missedBy(result) {
-		return
-	}
-	if x := d.crossingOf(key); x.retiming.source != t.source || x.retiming.id.Less(t.id) {
-		x.retiming = t
+// CrossedByRetiming is Crossed for a key that must not wait its turn, since readers see its old deadline meanwhile.
+func (d *Decider) CrossedByRetiming(key []byte) {
+	if d.crossings[string(key)] == nil {
+		d.crossings[string(key)] = new(crossing)
 	}
 }
 
@@ -80,7 +51,7 @@ func (d *Decider) tendCrossings() (due bool) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.crossings)) {
 		key, x := []byte(name), d.crossings[name]
-		ready, pending := d.judgeCrossing(key, x)
+		ready, pending := d.judgeCrossing(key)
 		switch rule := d.Env.Scopes.HomeOf(key, d.Env.Map); {
 		case !ready && !pending, !d.MayMend(key):
 			delete(d.crossings, name)
@@ -96,17 +67,16 @@ func (d *Decider) tendCrossings() (due bool) {
 }
 
 // judgeCrossing reports whether a batch would mend it, and whether one might once the write is shown.
-func (d *Decider) judgeCrossing(key []byte, x *crossing) (ready, pending bool) {
-	top := d.Replica.Highest(key)
-	retimes := x.retiming.missedBy(&top) && mvcc.Live(&top, d.Replica.Clock())
+func (d *Decider) judgeCrossing(key []byte) (ready, pending bool) {
 	found := d.Replica.Read(key)
 	if found == nil {
 		return false, true
 	}
-	shown := &found.Record
+	shown, t := &found.Record, found.Retiming
 	ready = found.Overruling != nil && found.Overruling.Version.Time > d.LostAt() ||
-		x.retiming.missedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&x.retiming.past)
-	return ready, retimes
+		t.MissedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&t.Past)
+	top := d.Replica.Highest(key)
+	return ready, t.MissedBy(&top) && mvcc.Live(&top, d.Replica.Clock())
 }
 
 // mendCrossings gives the batch a result for each that is due, as far as it has room.
@@ -124,14 +94,12 @@ func (d *Decider) mendCrossings(b *batch) {
 }
 
 // retimeCell reports whether it has given a new cell a deadline that its record had missed.
-func (d *Decider) retimeCell(c *cell, base *mvcc.Record, b *batch) bool {
-	x := d.crossings[string(c.key)]
-	if x == nil || !c.state.Found || !x.retiming.missedBy(base) || !d.Replica.Arrived(&x.retiming.past) {
+func (d *Decider) retimeCell(c *cell, base *mvcc.Record, t *mvcc.MissedRetiming, b *batch) bool {
+	if !c.state.Found || !t.MissedBy(base) || !d.Replica.Arrived(&t.Past) {
 		return false
 	}
-	t := &x.retiming
-	c.past.Merge(&t.past)
-	if c.state.Deadline, c.dates.Retimed = t.expires, t.id; t.expires != 0 && t.expires <= b.Time {
+	c.past.Merge(&t.Past)
+	if c.state.Deadline, c.dates.Retimed = t.Expires, t.ID; t.Expires != 0 && t.Expires <= b.Time {
 		c.state, c.dates.Source, c.dates.Created = keycmd.State{}, stamp.Version{}, stamp.Version{}
 	}
 	return true

@@ -61,6 +61,8 @@ type Reading struct {
 	Found bool
 	// Overruling, unless nil, is a result that Record has crossed, and that is to stay; see mvcc.Overrules.
 	Overruling *mvcc.Record
+	// Retiming, unless nil, is a change of TTL that the key's results may have missed.
+	Retiming *mvcc.MissedRetiming
 	// Marks are those of the atomic writes that may beat Record, in order.
 	Marks []wire.KeyMark
 	// Past and Now are what a reader takes on, and Shown what must be secure before it is told.

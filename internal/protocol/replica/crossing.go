@@ -30,27 +30,41 @@ func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
 		s.recallResult(hash, key)
 	}
 	s.crossings.Note(s.store, hash, key, r, e, mvcc.Wait{Since: s.env.Now, Stable: s.settled})
-	if (mvcc.Decided(r) || mvcc.KindOf(r) == mvcc.TTLChange) && s.phase == wire.Active && s.isHomeOf(key) {
+	if mvcc.Decided(r) || mvcc.KindOf(r) == mvcc.TTLChange {
 		s.noteRetiming(hash, key, r, e)
 	}
 }
 
-// noteRetiming tells the decider if a record and the key's highest are a result and a change of TTL.
+// noteRetiming keeps a change of TTL, if a record and the key's highest are that and a result which has missed it.
 func (s *decisions) noteRetiming(hash uint64, key []byte, r *mvcc.Record, e *mvcc.Entry) {
 	top, topEntry := s.store.Find(hash, key, &mvcc.Everything)
 	result, change := top, *r
 	if mvcc.Decided(r) {
 		result, change, e = *r, top, topEntry
 	}
-	if !mvcc.Decided(&result) || mvcc.Decided(&change) || mvcc.KindOf(&change) != mvcc.TTLChange || change.Flags&mvcc.Dead != 0 {
+	t := mvcc.RetimingIn(&change)
+	if !t.MissedBy(&result) {
 		return
 	}
-	var past stamp.Vector
-	if e != nil {
-		past = e.Deps
-		past.Raise(e.Origin, e.Safe)
+	if t.Since = s.env.Now; e != nil {
+		t.Past = e.Deps
+		t.Past.Raise(e.Origin, e.Safe)
 	}
-	s.decider.CrossedByRetiming(key, &result, &change, past)
+	if s.crossings.NoteRetiming(key, t); s.phase == wire.Active && s.isHomeOf(key) {
+		s.decider.CrossedByRetiming(key)
+	}
+}
+
+// tendRetiming reports whether the key's home may still apply one. If it has not within Grace of having all writes, it never will.
+func (s *decisions) tendRetiming(key []byte, t *mvcc.MissedRetiming) bool {
+	top, _ := s.ruled().Find(keyspace.Hash(key), key, &mvcc.Everything)
+	if !t.MissedBy(&top) || !mvcc.Live(&top, s.env.Now) || s.lastLoss() > t.Since || s.stable > t.Since+s.env.Tuning.Grace {
+		return false
+	}
+	if s.decider.MayMend(key) {
+		s.decider.Crossed(key)
+	}
+	return true
 }
 
 func (s *decisions) isHomeOf(key []byte) bool {
@@ -83,6 +97,7 @@ func (s *decisions) tick() {
 	if s.crossings.Any() {
 		s.crossings.Tend(s.store, crossingsPerTick, s.tendCrossing)
 	}
+	s.crossings.TendRetimings(crossingsPerTick, s.tendRetiming)
 	s.decider.Tick()
 }
 

@@ -102,6 +102,7 @@ func (s *decisions) Read(key []byte) *decider.Reading {
 		s.found.Overruling = new(result.Record)
 		s.found.Overruling.Value, s.found.Overruling.Packed = bytes.Clone(s.env.Expanded(result.Record)), false
 	}
+	s.found.Retiming = s.crossings.Retiming(key)
 	s.found.Record.Value, s.found.Record.Packed = s.env.Expanded(k.Record), false
 	if !mvcc.Decided(&k.Record) { // a change of its TTL may repeat it
 		s.found.Record.History = mvcc.Repeatable(k.Record, k.Entry).History

@@ -22,6 +22,7 @@ func Overrules(result, r *Record) bool {
 }
 
 // Crossings has the results that a Store has lost, or is about to, to writes that they overrule.
+// It also keeps the changes of TTL that results have missed; see missedretimings.go.
 type Crossings struct {
 	byKey map[string]*crossing
 	// turns has each key once, in the order in which Tend comes to them.
@@ -30,6 +31,8 @@ type Crossings struct {
 	// stable is at or below the Stable of each. Passing is that of the ones which Tend has kept in this round, of which left are to come.
 	stable, passing stamp.Time
 	left            int
+
+	retimings missedRetimings
 
 	// Changed, if set, is told each change but those that Redo makes.
 	Changed func(*CrossingChange)
@@ -105,7 +108,7 @@ func (k *KeptResult) giveWayTo(write stamp.Version) {
 	}
 }
 
-// Any reports whether there are some.
+// Any reports whether it has a result.
 func (c *Crossings) Any() bool { return len(c.turns) > 0 }
 
 // Len returns how many keys have one.
@@ -132,7 +135,12 @@ func (c *Crossings) Stable() stamp.Time {
 }
 
 // Forget drops them all.
-func (c *Crossings) Forget() { c.byKey, c.turns, c.left = nil, nil, 0 }
+func (c *Crossings) Forget() {
+	c.forgetResults()
+	c.retimings = missedRetimings{}
+}
+
+func (c *Crossings) forgetResults() { c.byKey, c.turns, c.left = nil, nil, 0 }
 
 // Note takes a record just before the store does. Its entry is nil if it has settled elsewhere.
 func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry, wait Wait) {
@@ -381,7 +389,7 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 		}
 	}
 	if len(c.turns) == 0 {
-		c.Forget()
+		c.forgetResults()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 // CrossingChange adds a result to the crossing of its Entry's key. If that is no result, it is another
 // record of the key, without its value. If it has no version either, the crossing has ended.
+// If it is no result but has a Limit, it is a MissedRetiming with that ID.
 type CrossingChange struct {
 	KeptResult
 	// Since and Stable are those of the crossing's Wait.
@@ -25,8 +26,15 @@ func (c *Crossings) tell(x *crossing, k KeptResult) {
 	}
 }
 
-// Keys returns those that have one.
-func (c *Crossings) Keys() []string { return slices.Sorted(maps.Keys(c.byKey)) }
+// Empty reports whether there is nothing to keep.
+func (c *Crossings) Empty() bool { return !c.Any() && len(c.retimings.turns) == 0 }
+
+// Keys returns those that have something.
+func (c *Crossings) Keys() []string {
+	keys := slices.AppendSeq(slices.Clone(c.retimings.turns), maps.Keys(c.byKey))
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
 
 // Of yields the changes that make up a key's.
 func (c *Crossings) Of(key []byte) iter.Seq[*CrossingChange] {
@@ -37,13 +45,19 @@ func (c *Crossings) Of(key []byte) iter.Seq[*CrossingChange] {
 				return
 			}
 		}
+		if t := c.Retiming(key); t != nil {
+			yield(t.asChange(key))
+		}
 	}
 }
 
 // Redo makes a journalled change again. It does not look at the store's records, which a replay may have put off.
 func (c *Crossings) Redo(s *Store, change *CrossingChange) {
 	x := c.byKey[string(change.Key)]
-	switch {
+	switch t := change.retiming(); {
+	case t != nil:
+		c.retimings.add(change.Key, t)
+		return
 	case Decided(&change.Record):
 		if x == nil {
 			x = c.begin(change.Key, nil, nil)
@@ -62,13 +76,16 @@ func (c *Crossings) Redo(s *Store, change *CrossingChange) {
 
 // Redone follows the last Redo.
 func (c *Crossings) Redone() {
-	if c.turns, c.left = c.Keys(), 0; !c.Any() {
-		c.Forget()
+	if c.turns, c.left = slices.Sorted(maps.Keys(c.byKey)), 0; !c.Any() {
+		c.forgetResults()
 	}
 }
 
 // Adopt takes a result from another replica's crossing, and judges it by all that the store has of its key.
 func (c *Crossings) Adopt(s *Store, change *CrossingChange) {
+	if t := change.retiming(); t != nil {
+		c.NoteRetiming(change.Key, t)
+	}
 	if !Decided(&change.Record) {
 		return
 	}

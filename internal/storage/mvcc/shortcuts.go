@@ -68,6 +68,9 @@ func (s *Store) Replaced(e *Entry) bool {
 	if !ok || !Supersedes(&record, &e.Record) || e.Version == record.Version && !e.isRetiming() {
 		return false
 	}
+	if RetimingIn(&e.Record).MissedBy(&record) { // the key's home is to apply it
+		return false
+	}
 	all, own := historyOf(&record), e.history()
 	if !all.revisions.outdo(own.revisions) || !all.rows.outdo(own.rows) || !all.aims.outdo(&own.aims) ||
 		all.unrevised != 0 && all.unrevised == own.lastUnrevised() {
