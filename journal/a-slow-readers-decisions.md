@@ -15,3 +15,12 @@ The server could instead have sent the call again, as it does for a read. That w
 **A regression,** found by an independent model testing this fix. When two slow readers hung up, their 2,000 decisions counted against admission again, for their renewed 2 s, and every other write waited for that. They are now refused at once, and no decision that waits for room counts, whoever has the room. `TestDecisionsThatWaitForRoomKeepNoOtherCallOut` shows it.
 
 **Test.** `TestDecisionsWaitForTheirOwnClientToRead`, in which 194 of 400 calls were refused without the fix.
+
+## On a slow machine
+
+That test failed once in its set-up, while the host stole 32% of the time. Five copies at once under `scripts/stalled` and `-race` all failed so. It had two causes.
+
+- **The test's.** It needed 12 MB of replies within the calls' 2 s, to fill the socket and put its client behind. The nodes made about 50 replies, and the other calls rightly timed out. The client now falls behind first, with `ECHO`s, which have no time limit.
+- **The product's,** which showed in 1 of 40 runs after that. Once the client had caught up, its remaining calls had 2 s in all, though they waited only for the room that its own earlier calls were using. 194 got `BUSY`, which blamed unread replies. A decision's 2 s now also begin again whenever another of its connection's gives room back. That ends, since a connection has only so many calls ahead. One that passes them under `WP.UNORDERED` can keep it waiting for longer.
+
+Then 96 of 96 runs passed, eight at once. `TestADecisionWaitsWhileItsConnectionsOtherCallsGetRoom` fails without the second change.

@@ -14,6 +14,7 @@ func (c *pipeline) allowReply(r *request) {
 	if r.SideBySide && keycmd.Writes(r.Value) {
 		return // it has no ID, so the writes behind it must not pass it while it waits
 	}
+	r.roomReturns = c.roomReturns.Load()
 	r.MakeRoom = func(bytes int) gateway.Room { return c.makeReplyRoom(r, bytes) }
 	if c.server.unread.Load() == 0 && c.takeReplyRoom(r, keycmd.MaxReplyBytes, decidedSpareBytes) {
 		r.MaxValue = keycmd.MaxReplyBytes
@@ -28,12 +29,13 @@ func (c *pipeline) makeReplyRoom(r *request, bytes int) gateway.Room {
 	if r.hasTurn.Load() {
 		most = decidedBytes
 	}
-	switch {
+	before := r.roomReturns
+	switch r.roomReturns = c.roomReturns.Load(); {
 	case c.sock.Failed():
 		return gateway.ClientGone
 	case c.takeReplyRoom(r, bytes, most):
 		return gateway.RoomMade
-	case c.unread.Load() > 0:
+	case c.unread.Load() > 0, r.roomReturns != before: // or its connection's own calls are taking turns with the room
 		return gateway.ClientBehind
 	}
 	return gateway.NoRoom

@@ -25,7 +25,7 @@ type Room int
 const (
 	// NoRoom has the call refused, if it lasts for renewHoldsFor.
 	NoRoom Room = iota
-	// ClientBehind has it wait for as long as its own client has replies to read, as a read does.
+	// ClientBehind has it wait for as long as its own client has replies to read, or is being sent some, as a read does.
 	ClientBehind
 	// ClientGone has it refused at once.
 	ClientGone
