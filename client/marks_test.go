@@ -127,3 +127,28 @@ func TestAnotherClustersOutageEndsNoStreamAndVoidsNoStamp(t *testing.T) {
 		wantError(t, stream.Cover(ctx), client.ErrLateCall)
 	})
 }
+
+func TestAStreamOutlastsAFailedWriteOnlyIfNoServerCanHaveIt(t *testing.T) {
+	for name, mayLand := range map[string]bool{"refused connections": false, "silent servers": true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newRegion(t)
+			f.answerWith(marking(7, ""))
+			c, ctx := f.dial(t, client.Options{})
+			must(t, c.Set(ctx, "progress", nil, 0))
+			stream := testutil.Must(client.SessionFrom(ctx)).Stream()
+			stream.Open()
+			for n := range 6 {
+				if addr := fmt.Sprintf("n%d:1", n); mayLand {
+					f.pause(addr)
+				} else {
+					f.kill(addr)
+				}
+			}
+			synctest.Wait()
+			wantError(t, c.Set(ctx, "progress", nil, 0), client.ErrUnavailable)
+			if err := stream.Cover(ctx); (err != nil) != mayLand {
+				t.Errorf("with %s, got %v", name, err)
+			}
+		})
+	}
+}

@@ -28,11 +28,11 @@ func (b *batch) run(ctx context.Context) error {
 	b.follow(now)
 	err := b.attempt(ctx, now)
 	b.count(b, err)
+	b.calls[0].noteCopies(&b.calls[0]) // a write is alone in its batch
 	if err != nil {
 		return err
 	}
 	defer b.endRetries()
-	b.calls[0].noteCopies(&b.calls[0]) // a write is alone in its batch
 	for round := 0; ; round++ {
 		var failed []*call
 		for i := range b.calls {

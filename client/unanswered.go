@@ -13,7 +13,7 @@ const aboveToken = 2
 // The write may yet land, and must then lose to the session's later writes, in any service.
 func (b *batch) passWrite(err error) {
 	cmd := &b.calls[0] // a write is alone in its batch
-	if cmd.idAt == 0 || b.sentAt == 0 || deniesWrite(err) {
+	if cmd.idAt == 0 || !cmd.mayLand || deniesWrite(err) {
 		return
 	}
 	own := b.client.markedCluster()
