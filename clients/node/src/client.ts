@@ -54,6 +54,8 @@ interface CallOptions {
   write?: WriteOptions & RevisionOptions & IdOptions;
   /** Those that a write changes, if not its first argument. */
   keys?: readonly string[];
+  /** What follows the token, with each TTL so much longer. */
+  prolonged?: (extraMs: number) => Argument[];
   quick?: boolean;
 }
 
@@ -158,7 +160,9 @@ export class Client extends Decisions {
 
   /** Stores a value, and resolves once that is acknowledged. */
   async set(key: string, value: string | Buffer, options: WriteOptions & RevisionOptions & IdOptions = {}): Promise<void> {
-    await this.#call("WP.SET", [key, value], [...expiry(options), ...revisionOption(options.revision)], { write: options });
+    const { ttlMs, revision } = options;
+    const prolonged = (extraMs: number) => [...expiry({ ttlMs: longer(ttlMs, extraMs) }), ...revisionOption(revision)];
+    await this.#call("WP.SET", [key, value], prolonged(0), { write: options, prolonged });
   }
 
   async del(key: string, options: RevisionOptions & IdOptions = {}): Promise<void> {
@@ -172,9 +176,11 @@ export class Client extends Decisions {
   async atomic(changes: readonly Change[], { id }: IdOptions = {}): Promise<void> {
     if (changes.length === 0) return;
     checkChanges(changes);
-    const ops = changes.flatMap(({ key, value, ...options }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry(options)]));
+    const given = changes.map(({ key, value, ttlMs }) => ({ key, value, ttlMs })); // the caller may reuse its objects
+    const prolonged = (extraMs: number) =>
+      given.flatMap(({ key, value, ttlMs }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry({ ttlMs: longer(ttlMs, extraMs) })]));
     const ttlMs = Math.min(...changes.map((change) => (change.value === null ? undefined : ttlOf(change)) ?? Infinity));
-    await this.#call("WP.ATOMIC", [], ops, { write: { id, ttlMs }, keys: changes.map(({ key }) => key) });
+    await this.#call("WP.ATOMIC", [], prolonged(0), { write: { id, ttlMs }, keys: changes.map(({ key }) => key), prolonged });
   }
 
   async do(key: string, command: readonly Argument[], { id }: IdOptions = {}): Promise<Reply> {
@@ -311,7 +317,7 @@ export class Client extends Decisions {
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
-  async #call(name: string, before: readonly (string | Buffer)[], after: readonly Argument[] = [], { write, keys, quick = false }: CallOptions = {}): Promise<Value[]> {
+  async #call(name: string, before: readonly (string | Buffer)[], after: readonly Argument[] = [], { write, keys, prolonged, quick = false }: CallOptions = {}): Promise<Value[]> {
     const { session } = this;
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
     this.#noteUse(session);
@@ -342,20 +348,21 @@ export class Client extends Decisions {
     const asSent = this.#merger.join(sent);
     const args = [...before, asSent, ...after];
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.
-    const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
+    const lapsed: Write["lapsed"] = (latest) => (name === "WP.ATOMIC" ? [name, [...latest, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(own?.revision)]]);
     // A write with a message's ID is complete, and is sent again just as it is.
-    const own: Write | undefined = write && !id ? { ...write, lapsed } : undefined;
+    const own: (Write & RevisionOptions) | undefined =
+      write && !id ? { ...write, lapsed, prolonged: prolonged && ((extraMs) => [...before, asSent, ...prolonged(extraMs)]) } : undefined;
     const ended = own && session.unanswered.add(written!, { write: own, isDecision: name === "WP.DO", sent, home: this.#shared });
     let reply: unknown;
     try {
       reply = await this.#run(name, id ? withId(name, args, id) : args, patience, own);
     } catch (error) {
-      ended?.(!(error instanceof WaypointError && deniesWrite(error)));
+      ended?.(own?.unsent || (error instanceof WaypointError && deniesWrite(error)) ? "unmade" : "in doubt");
       failIn(session)(error);
     }
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
-    ended?.(false);
+    ended?.("made");
     await this.#merger.afterCall(session, patience);
     return values;
   }
@@ -373,6 +380,9 @@ function unlessFailed([reply = null]: Reply[]): Reply {
   if (reply instanceof WaypointError) throw reply;
   return reply;
 }
+
+/** A bad TTL stays as it is, for `expiry` to refuse. */
+const longer = (ttlMs: number | undefined, extraMs: number) => (ttlMs === undefined || extraMs === 0 ? ttlMs : ttlMs + extraMs);
 
 function ttlOf({ ttlMs }: WriteOptions): number | undefined {
   return ttlMs === undefined ? undefined : checkedTtl(ttlMs);

@@ -4,6 +4,8 @@ import { randomUUID } from "node:crypto";
 const MAX_DOUBT_MS = 50;
 /** How long after its time servers take an ID. */
 export const ID_LIFE_MS = 60_000;
+/** The age up to which a write that no server has taken may keep its ID. The rest is for its way. */
+export const MAX_KEPT_ID_MS = ID_LIFE_MS - 1000;
 /** The most that an ID is dated ahead. Servers allow 250 ms. */
 const MAX_LEAD_MS = 100;
 

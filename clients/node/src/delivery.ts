@@ -1,4 +1,4 @@
-import { type Clock, delayUntil, WriteId } from "./clock.js";
+import { type Clock, delayUntil, MAX_KEPT_ID_MS, WriteId } from "./clock.js";
 import type { Attempt } from "./connection.js";
 import { COPY_PATIENCE_MS, deniesWrite, didNothing, inDoubt, WRITES } from "./doubt.js";
 import { WaypointError } from "./errors.js";
@@ -26,11 +26,19 @@ export interface Stats {
 export interface Write {
   ttlMs?: number;
   /** The command that does what this one would have, once its TTL has run out. */
-  lapsed?: [name: string, args: Argument[]];
+  lapsed?: (args: Argument[]) => [name: string, args: Argument[]];
+  /** Its arguments, with each TTL so much longer. */
+  prolonged?: (extraMs: number) => Argument[];
   /** The time of its ID, once a copy has left or its session's time has passed it. */
   idMicros?: number;
   /** Whether that has happened. Its first ID then has that time, since a later one could beat its session's next write. */
   passed?: boolean;
+  /** Whether its session has since written one of its keys, or ended its response. It then never takes a later ID. */
+  overtaken?: boolean;
+  /** Told when it takes a later ID than the one that was passed. */
+  renewed?: () => void;
+  /** Whether it has failed, and no copy can land. */
+  unsent?: boolean;
   /** Whether only the copies that have left may still make it. */
   sendsNoMore?: boolean;
 }
@@ -65,6 +73,7 @@ export class Delivery {
   #id: WriteId | undefined;
   /** A new ID is made only as its copy leaves, since a pause would come out of its TTL. */
   #nextId: () => WriteId | undefined;
+  #args: Argument[];
   #nextAt = 0;
   #error: WaypointError | undefined;
   #turnedAway = false;
@@ -79,6 +88,7 @@ export class Delivery {
   constructor(private readonly request: Request, private readonly route: Route, private readonly clock: Clock, private readonly rations: Rations, private readonly stats: Stats) {
     const { write, wait } = request;
     this.#deadline = request.deadline;
+    this.#args = request.args;
     this.#wait = wait ?? { tokenWaitMs: 0, attempts: 0, tripMs: 0 };
     this.#nextId = () => write && new WriteId(clock, ttlOf(write));
   }
@@ -94,6 +104,7 @@ export class Delivery {
       }
     } catch (error) {
       const unsure = WRITES.has(this.request.name) && (this.#mayLand || this.#copies.size > 0);
+      if (this.request.write) this.request.write.unsent = !unsure;
       throw unsure && error instanceof WaypointError && deniesWrite(error) ? inDoubt(error) : error;
     } finally {
       this.#abandon();
@@ -145,10 +156,10 @@ export class Delivery {
 
   #send(server: Server): void {
     const { write } = this.request;
-    const id = (this.#id = write?.passed && !this.#id ? new WriteId(this.clock, ttlOf(write), write.idMicros) : this.#nextId());
+    const id = (this.#id = write && this.#idOf(write));
     this.#nextId = () => id;
     if (id) write!.idMicros = id.micros;
-    const [name, args] = (id?.lapsed && write?.lapsed) || [this.request.name, this.request.args];
+    const [name, args] = (id?.lapsed && write?.lapsed?.(this.#args)) || [this.request.name, this.#args];
     const words = [name, ...(id ? withId(name, args, id.text) : args)];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
     if (this.#needsRation) {
@@ -161,6 +172,27 @@ export class Delivery {
     if (this.#wait.attempts++ > 0) this.stats.retries++;
     const [oldest = attempt] = this.#copies.keys();
     this.#nextAt = oldest.sent + COPY_SPACING * (attempt.sent - oldest.sent);
+  }
+
+  /**
+   * That of the next copy. A later ID could beat what has come since the write was passed. So where the clocks have leapt
+   * over its TTL, it keeps its time, and the TTL grows by as much as a new ID would have added.
+   */
+  #idOf(write: Write): WriteId {
+    const [last, ttlMs] = [this.#id, ttlOf(write)];
+    if (write.passed && !last) return new WriteId(this.clock, ttlMs, write.idMicros);
+    const next = this.#nextId()!;
+    if (next === last) return next;
+    this.#args = this.request.args;
+    if (!write.passed || !last || next.micros <= last.micros) return next;
+    const extraMs = Math.ceil((next.micros - last.micros) / 1000);
+    if (write.prolonged && ttlMs && extraMs >= ttlMs && extraMs < MAX_KEPT_ID_MS) {
+      this.#args = write.prolonged(extraMs);
+      return new WriteId(this.clock, ttlMs + extraMs, last.micros);
+    }
+    if (write.overtaken) throw new WaypointError("BADID", "the write's ID has grown too old, and a new one could undo a later write; it was not made");
+    write.renewed?.();
+    return next;
   }
 
   /** Takes the copies that are done. An answer counts before any failure. */

@@ -33,6 +33,7 @@ interface Past {
   tokens: string[];
   marks: ReadonlyMap<string, number>;
   marksForAll: number;
+  stakes: number;
 }
 
 /** The sending end of a stream. Make it as the header leaves. */
@@ -60,7 +61,8 @@ export class Outlet {
   /** The session's, but for the marks that only the receiver's own stream has brought. */
   #past(): Past {
     const { session } = this;
-    return { marks: session.marks(this), tokens: session.tokens(), marksForAll: session.marksForAll };
+    const { stakes } = session.unanswered;
+    return { marks: session.marks(this), tokens: session.tokens(), marksForAll: session.marksForAll, stakes };
   }
 
   /** Takes the header of the response, which may come while the request goes on. */
@@ -78,14 +80,24 @@ export class Outlet {
   }
 
   #cover(): Promise<void> | undefined {
-    this.session.unanswered.passAll();
+    const { unanswered } = this.session;
+    unanswered.passAll();
     if (this.session.bypasses !== this.#bypasses) return Promise.reject(lateCall("it has since used a row that the cache did not take"));
     const [past, pinned] = [this.#past(), this.#pinned];
     const isCovered = ([mark, arrival]: [string, number]) =>
       isRegionMark(mark) ? this.#named.includes(mark) || pinned.marks.get(mark) === arrival : past.marksForAll === pinned.marksForAll;
     const isKnown = (token: string) => pinned.tokens.includes(token) || this.#heard.includes(token);
     const lacking = [...past.marks].filter((entry) => !isCovered(entry)).map(([mark]) => mark);
-    return past.tokens.every(isKnown) && lacking.length === 0 ? undefined : this.#pin(past, lacking);
+    const unknown = past.tokens.filter((token) => !isKnown(token));
+    if (lacking.length > 0 || !unknown.every((token) => unanswered.hasMade(token))) return this.#pin(past, lacking);
+    // The session has only passed its own writes, which matters to nobody if no server can have any of them.
+    const isNeedless = () => unanswered.stakes === pinned.stakes;
+    if (unknown.length === 0 || (isNeedless() && unanswered.isIdle)) return undefined;
+    const ended = unanswered.ended();
+    return this.#pin(past, lacking).catch(async (error: unknown) => {
+      if (isNeedless() && hasCode(error, "UNAVAILABLE") && (await ended, isNeedless())) return;
+      throw error;
+    });
   }
 
   async #pin(past: Past, marks: string[]): Promise<void> {

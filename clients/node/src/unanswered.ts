@@ -32,6 +32,8 @@ interface Sent {
   home: Home;
 }
 
+type Outcome = "made" | "unmade" | "in doubt";
+
 interface Held {
   home: Home;
   id?: string;
@@ -50,11 +52,16 @@ export class Unanswered {
   /** Those that the session's time has yet to pass. */
   readonly #ahead = new Set<Sent>();
   readonly #byKey = new Map<Argument, Set<Sent>>();
-  readonly #decisions = new Set<Write>();
+  /** All of them, each with those who wait for its end. */
+  readonly #underWay = new Map<Sent, (() => void)[]>();
   /** Those that have yet to leave, and have no stamp. */
   readonly #held = new Set<Held>();
   /** The time of the token that it last made for each cluster and era. The next takes that one's place. */
   readonly #passed = new Map<string, bigint>();
+  /** The tokens that `#passed` gives. */
+  readonly #own = new Set<string>();
+  /** How often those have come to stand for a write that may be made. While this stands still, no receiver needs them. */
+  stakes = 0;
 
   /** `leaving`, for each cluster. */
   readonly #leaving = new Map<number | undefined, Promise<unknown>>();
@@ -93,13 +100,17 @@ export class Unanswered {
   }
 
   /** Lists a write until the call that this returns. */
-  add(keys: readonly Argument[], entry: Sent): (mayLand: boolean) => void {
+  add(keys: readonly Argument[], entry: Sent): (outcome: Outcome) => void {
+    const waiters: (() => void)[] = [];
     this.#ahead.add(entry);
-    if (entry.isDecision) this.#decisions.add(entry.write);
+    this.#underWay.set(entry, waiters);
+    entry.write.renewed = () => ((entry.write.passed = false), this.#ahead.add(entry));
     for (const key of keys) this.#byKey.set(key, (this.#byKey.get(key) ?? new Set<Sent>()).add(entry));
-    return (mayLand) => {
-      if (mayLand && entry.write.idMicros !== undefined) this.#pass(entry);
-      this.#decisions.delete(entry.write);
+    return (outcome) => {
+      if (outcome === "in doubt" && entry.write.idMicros !== undefined) this.#pass(entry);
+      if (outcome !== "unmade") this.stakes++;
+      this.#underWay.delete(entry);
+      for (const wake of waiters) wake();
       this.#ahead.delete(entry);
       for (const key of keys) {
         const entries = this.#byKey.get(key);
@@ -108,19 +119,34 @@ export class Unanswered {
     };
   }
 
+  /** Whether this token only passes the session's own writes. */
+  hasMade(token: string): boolean {
+    return this.#own.has(token);
+  }
+
+  get isIdle(): boolean {
+    return this.#underWay.size === 0;
+  }
+
+  /** Resolves once the writes that are under way now have ended. */
+  ended(): Promise<unknown> {
+    return Promise.all([...this.#underWay.values()].map((waiters) => new Promise<void>((resolve) => waiters.push(resolve))));
+  }
+
   passAll(): void {
     for (const entry of this.#ahead) this.#pass(entry);
     for (const held of this.#held) {
       const { cluster, now } = held.home.region;
       if (cluster === undefined) continue;
       this.#held.delete(held);
+      this.stakes++;
       held.id = stampedId(cluster, this.#passTime(held.home, this.session.tokens(), Math.floor(1000 * now))!);
     }
   }
 
   /** Comes as the task's response ends. A decision takes its place when it is decided, so a later copy could undo the caller's next. */
   stopResending(): void {
-    for (const write of this.#decisions) write.sendsNoMore = true;
+    for (const { write, isDecision } of this.#underWay.keys()) write[isDecision ? "sendsNoMore" : "overtaken"] = true;
   }
 
   passThoseOf(keys: readonly Argument[]): void {
@@ -128,6 +154,7 @@ export class Unanswered {
       const entries = this.#byKey.get(key);
       if (!entries) continue;
       for (const entry of entries) {
+        entry.write.overtaken = !entry.isDecision;
         if (this.#ahead.has(entry)) this.#pass(entry);
         if (!this.#ahead.has(entry)) entries.delete(entry);
       }
@@ -161,7 +188,11 @@ export class Unanswered {
     const last = this.#passed.get(kind) ?? 0n;
     const time = latest([last, BigInt(idMicros), ...times.map((time) => time + ABOVE_TOKEN)]);
     this.#passed.set(kind, time);
-    this.session.advance([last, ...times].map(tokenAt), tokenAt(time));
+    const [replaced, present, own] = [[last, ...times].map(tokenAt), new Set(this.session.tokens()), tokenAt(time)];
+    if ([...replaced, own].some((token) => present.has(token) && !this.#own.has(token))) this.stakes++; // another service's
+    this.#own.delete(tokenAt(last));
+    this.#own.add(own);
+    this.session.advance(replaced, own);
     return time;
   }
 }
