@@ -5,8 +5,9 @@ import pytest
 from conftest import Cluster, fails
 
 from waypoint import MESSAGE_HEADER, Client, Session, WaypointError, _homes
+from waypoint._cookie import Browser
 from waypoint._io import finish
-from waypoint._stream import Outlet
+from waypoint._stream import Outlet, renewer
 
 
 def test_outage_of_an_unused_cluster_stops_no_message_or_stream(
@@ -32,3 +33,12 @@ def test_outage_of_an_unused_cluster_stops_no_message_or_stream(
         unused.get("beside an outage")
         with fails("LATEWRITE"):
             finish(outlet.settle())
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_mark_that_one_cluster_has_resolved_is_no_regions(stream: bool) -> None:
+    mark = "open-but-38f4f757"
+    session = Session.from_token(f"new.{mark}")
+    [(_, cookie)] = Browser(session, "GET", "", None, "").cookies([], session.export().split("."), stream)
+    assert cookie.startswith(f"wp.{mark}=1; Path=/; Max-Age=60;")
+    assert renewer(session, session.export()) is None

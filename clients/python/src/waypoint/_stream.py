@@ -45,7 +45,7 @@ class Outlet:
         self._bypasses = self._session._bypasses
         self._pinned = past = self._session._past()
         header = list(dict.fromkeys([*(past.tokens or [NEW]), *past.marks, *self._homes.values()]))
-        self._named = [part for part in header if part != ALL]  # a receiver takes that only once
+        self._named = [part for part in header if not is_mark_for_all(part)]  # a receiver takes those only once
         return header
 
     def hear(self, header: str) -> Callable[[], None] | None:

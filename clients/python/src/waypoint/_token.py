@@ -67,11 +67,11 @@ def _past_varint(body: bytes, at: int) -> int:
 
 
 def is_mark(part: str) -> bool:
-    return part == ALL or is_region_mark(part)
+    return is_mark_for_all(part) or is_region_mark(part)
 
 
 def is_region_mark(part: str) -> bool:
-    return part.startswith("open-")
+    return part.startswith("open-") and not part.startswith(_ALL_BUT)
 
 
 def is_mark_for_all(part: str) -> bool:
