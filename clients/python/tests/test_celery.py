@@ -2,13 +2,15 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from queue import Queue
 from typing import Any
+from uuid import uuid4
 
 import pytest
 from celery import Celery, chain, chord
 from celery.contrib.testing.worker import start_worker
+from conftest import Cluster
 
 import waypoint.celery
-from waypoint import Change, MessageId, Session, WaypointError
+from waypoint import Change, Client, MessageId, Session, WaypointError
 from waypoint.testing import Fake
 
 cache = Fake().client
@@ -107,6 +109,37 @@ def release_after_retry(task: Any, key: str) -> tuple[bool, bool]:
         raise task.retry(countdown=0) from error
     finally:
         cache.compare_and_delete(key, "ada", write_id=MessageId(task.request.headers, step=1))
+
+
+@app.task(
+    bind=True,
+    autoretry_for=(WaypointError,),
+    default_retry_delay=0,
+    on_retry=lambda _task, _error, _id, args, *_: cache.incr(args[0], -1),
+)
+def count_and_take_back(task: Any, key: str) -> int:
+    with first_reply_is_lost(task):
+        cache.incr(key, write_id=MessageId(task.request.headers, step=0))
+    return int(cache.do(key, "GET"))
+
+
+@app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
+def hold_that_lapses(task: Any, key: str) -> bool:
+    if task.request.retries:
+        cache.using(Session()).do(key, "SET", "a rival")
+    with first_reply_is_lost(task):
+        return cache.set_if_absent(key, "ada", write_id=MessageId(task.request.headers, step=0))
+
+
+@app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
+def decide_in_steps(task: Any, key: str, commands: list[list[str]]) -> str:
+    """The reply of the last command but one is lost at first. It returns the last two replies."""
+    *before, in_doubt, read = commands
+    for step, command in enumerate(before):
+        cache.do(key, *command, write_id=MessageId(task.request.headers, step=step))
+    with first_reply_is_lost(task):
+        reply = cache.do(key, *in_doubt, write_id=MessageId(task.request.headers, step=len(before)))
+    return " ".join(each.decode() if isinstance(each, bytes) else str(each) for each in (reply, cache.do(key, *read)))
 
 
 @app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
@@ -306,12 +339,23 @@ def test_retry_believes_no_hold_that_its_task_has_released(lost: str) -> None:
         assert cache.do(f"count {lost}", "GET") == b"1"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the retry's message has left before the release")
 @pytest.mark.usefixtures("fake")
 def test_retry_believes_no_hold_that_its_task_releases_after_sending_it() -> None:
     with Session():
         held, holds = outcome(release_after_retry.delay("released late"))
         assert held == holds
+
+
+@pytest.mark.usefixtures("fake")
+def test_retry_repeats_no_reply_to_what_on_retry_has_undone() -> None:
+    with Session():
+        assert outcome(count_and_take_back.delay("taken back")) == 1
+
+
+@pytest.mark.usefixtures("fake")
+def test_retry_believes_no_hold_that_a_rival_has_taken_over() -> None:
+    with Session():
+        assert outcome(hold_that_lapses.delay("lapsed")) is False
 
 
 @pytest.mark.usefixtures("fake")
@@ -321,3 +365,43 @@ def test_retry_believes_no_hold_that_its_task_releases_after_sending_it() -> Non
 def test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it(first: str) -> None:
     with Session():
         assert outcome(prepare_and_count.delay(f"prepared {first}", first)) == 1
+
+
+SCRIPTS = {
+    "take": "return redis.call('SET', KEYS[1], 'ada', 'NX') and 1 or 0",
+    "release": "return redis.call('DEL', KEYS[1])",
+    "pop": "return redis.call('LPOP', KEYS[1])",
+}
+
+
+@pytest.mark.usefixtures("session")
+@pytest.mark.parametrize(
+    ("start", "commands", "replies"),
+    [
+        ("GET", "release, SET ada NX, GET", "OK ada"),
+        ("GET", "UNLINK, SETNX ada, GET", "1 ada"),
+        ("GET", "PEXPIRE 0, take, GET", "1 ada"),
+        ("GET", "release, take, GET", "1 ada"),
+        ("GET", "UNLINK, RPUSH a, RPUSH b, LLEN", "2 2"),
+        ("HSET other v", "HDEL f, HSET f v, HGET f", "1 v"),
+        ("HSET other v", "HDEL f, HINCRBY f 1, HGET f", "1 1"),
+        ("SADD other", "SREM m, SADD m, SCARD", "1 2"),
+        ("ZADD 1 other", "ZREM m, ZADD NX 0 m, ZCARD", "1 2"),
+        # These undo nothing.
+        ("GET", "PERSIST, SET ada NX, GET", "OK ada"),
+        ("GET", "PERSIST, take, GET", "1 ada"),
+        ("GET", "HSETNX f 0, HINCRBY f 1, HGET f", "1 1"),
+        ("GET", "PERSIST, ZADD 0 m, ZCARD", "1 1"),
+        ("RPUSH a b c", "LPOP, LPOP, LLEN", "b 0"),
+        ("RPUSH a b c", "pop, pop, LLEN", "b 0"),
+        ("RPUSH a", "PERSIST, pop, LLEN", "a 0"),
+    ],
+)
+def test_retry_decides_anew_only_what_it_has_undone(
+    start: str, commands: str, replies: str, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    steps = [["EVAL", SCRIPTS[step]] if step in SCRIPTS else step.split() for step in commands.split(", ")]
+    with Client(cluster.addrs, timeout=60) as real:
+        monkeypatch.setitem(globals(), "cache", real)
+        real.do(key := f"{uuid4()} {commands}", *start.split())
+        assert outcome(decide_in_steps.delay(key, steps)) == replies

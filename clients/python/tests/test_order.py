@@ -1,12 +1,14 @@
 import asyncio
+import time
 from contextlib import suppress
 from typing import Any
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, fails
 
-from waypoint import AsyncClient, Client, Session
+from waypoint import AsyncClient, Client, Session, WaypointError
 from waypoint._clock import Clock
+from waypoint._delivery import Delivery
 
 
 @pytest.mark.usefixtures("session")
@@ -61,3 +63,24 @@ def test_write_beats_an_unanswered_first_call_through_a_slower_clock(
             second.set(key, "acknowledged")
         second.sync()
         assert second.get(key) == b"acknowledged"
+
+
+def test_write_that_no_server_can_have_leaves_the_token_alone(
+    cluster: Cluster, session: Session, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """So a stream needs no pin for it, and outlasts the outage."""
+
+    def refuse(delivery: Delivery, server: Any) -> None:
+        if not delivery._request.write:
+            return send(delivery, server)
+        delivery._request.write.id_micros = time.time_ns() // 1000
+        raise WaypointError("UNAVAILABLE", "connection refused")
+
+    send = Delivery._send
+    with Client(cluster.addrs, timeout=60) as cache:
+        cache.set("unsent", "before")
+        token = session.export()
+        monkeypatch.setattr(Delivery, "_send", refuse)
+        with fails("UNAVAILABLE"):
+            cache.set("unsent", "after")
+    assert session.export() == token

@@ -262,7 +262,12 @@ class Commands:
         session._last_client = self
         try:
             if words[0] in WRITES and (session._doubts or not write):  # with no `write`, it has a message's ID
-                reply = await _undecided.write(session, words, lambda words: self.run(words, write, patience))
+                reply = await _undecided.write(
+                    session,
+                    words,
+                    lambda words: self.run(words, write, patience),
+                    lambda words: self.run(words, Write(), patience),
+                )
             else:
                 reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]
@@ -271,7 +276,8 @@ class Commands:
         except BaseException as error:  # a cancellation too
             if isinstance(error, WaypointError):
                 session._note_failure(error)
-            if write and write.id_micros and not (isinstance(error, WaypointError) and denies_write(error)):
+            unmade = isinstance(error, WaypointError) and (error._unsent or denies_write(error))
+            if write and write.id_micros and not unmade:
                 cluster = cluster_in(self._merger.last_token, self.backend.mark())
                 pass_write(session, sent, write.id_micros, cluster, self.backend.several_clusters)
             raise

@@ -83,7 +83,7 @@ class Delivery:
         except WaypointError as error:
             if self._writes and (self._may_land or self._copies) and denies_write(error):
                 raise in_doubt(error) from None
-            if self._request.words[0] == "WP.DO" and not (self._may_land or self._copies):
+            if self._writes and not (self._may_land or self._copies):
                 own = WaypointError(error.code, error.detail)  # other calls may share that one
                 own._unsent = True
                 raise own from error.__cause__

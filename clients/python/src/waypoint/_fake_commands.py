@@ -42,6 +42,8 @@ class Key:
             ("SMEMBERS", 0): lambda: list(self._as(set())),
             ("SCARD", 0): lambda: len(self._as(set())),
         }
+        if args and (one := {"HMGET": "HGET", "SMISMEMBER": "SISMEMBER"}.get(name)):
+            return [self.call(one, arg, may_write=False) for arg in args]
         if (name, len(args)) not in reads:
             raise WaypointError("ERR", f"the fake cannot run {name} here with {len(args)} arguments")
         return reads[name, len(args)]()
@@ -50,7 +52,7 @@ class Key:
         match name, args:
             case "SET", [value, *options]:
                 return self._set(value, options)
-            case "DEL", []:
+            case "DEL" | "UNLINK", []:
                 return self._delete_if(self.value is not None)
             case "DELIFEQ", [old]:
                 return self._delete_if(self._text() == old)

@@ -8,9 +8,12 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from ._doubt import did_nothing
+from ._effects import Ask, has_replaced, is_gone, is_hold, is_undone_by
 from ._io import Word
 from .errors import WaypointError
 from .session import Session
+
+Run = Callable[[Sequence[Word]], Awaitable[Any]]
 
 _READS = re.compile(
     rb"EXISTS|TYPE|P?TTL|P?EXPIRETIME|GET|GETRANGE|H?STRLEN|HM?GET|HGETALL|HKEYS|HVALS|[HL]LEN|HEXISTS|[HSZ]SCAN|SMEMBERS"
@@ -25,6 +28,10 @@ class Doubts(dict[str, str]):
     def __init__(self) -> None:
         self.own: set[str] = set()
         """Those that were sent in this run of a task, and not only in an earlier one."""
+        self.written: dict[str, Sequence[Word]] = {}
+        """For each key with doubts of an earlier run, this run's last decision. It is empty if it found no key."""
+        self.removers: dict[str, Sequence[Word]] = {}
+        """For each such doubt, the decision of this run that has removed its key."""
 
 
 _by_stamp: WeakValueDictionary[str, Doubts] = WeakValueDictionary()
@@ -35,11 +42,11 @@ def follow(stamp: str) -> Doubts:
     return _by_stamp.setdefault(stamp, Doubts())
 
 
-async def write(session: Session, words: Sequence[Word], run: Callable[[Sequence[Word]], Awaitable[Any]]) -> Any:
+async def write(session: Session, words: Sequence[Word], run: Run, run_with_own_id: Run) -> Any:
     """Runs a write. It may undo an earlier decision of its key, whose first reply would then mislead.
 
     So it ends the doubts of this run. On its way to one of an earlier run, a retry repeats what came before that. Such
-    a write ends the doubt only if it replaces the whole value.
+    a write ends the doubt only if it replaces the whole value, or the decision's effect turns out to be gone.
     """
     has_id = words[0] == "WP.DO" and words[3] == "ID"
     command = words[5 if has_id else 3 :] if words[0] == "WP.DO" else ()
@@ -53,16 +60,42 @@ async def write(session: Session, words: Sequence[Word], run: Callable[[Sequence
     keys = tuple(map(_name_of, _keys_of(words)))
     name = f"{keys[0]}-{step}" if doubts is not None else ""
     _end(session, keys, but=name, earlier_runs=not command)
-    reply = await (run(words) if doubts is None else _decide(doubts, name, words, run))
-    if command and _has_replaced(command, reply[1]):
+    if not command:
+        return await run(words)
+
+    async def ask(*question: Word) -> Any:
+        return (await run_with_own_id([*words[:3], *question]))[1]
+
+    has_written = doubts is not None and keys[0] in doubts.written
+    for each in list(session._doubts.values()):
+        await _watch(each, keys[0], name, command, ask)
+    if doubts is None:
+        reply = await run(words)
+    else:
+        reply = await _decide(doubts, name, words, run, ask if has_written or is_hold(command) else None)
+    if not isinstance(reply[1], WaypointError) and has_replaced(command, reply[1]):
         _end(session, keys, but="", earlier_runs=True)
     return reply
 
 
-async def _decide(
-    doubts: Doubts, name: str, words: Sequence[Word], run: Callable[[Sequence[Word]], Awaitable[Any]]
-) -> Any:
-    """Gives `WP.DO key token ID stamp+step` the stamp of any earlier call that is in doubt."""
+async def _watch(doubts: Doubts, key: str, name: str, command: Sequence[Word], ask: Ask) -> None:
+    """Comes before each decision. It finds out whether the last one removed a key that has doubts of an earlier run."""
+    earlier = {other for other in list(doubts) if other.startswith(key)} - doubts.own
+    if not earlier or (earlier == {name} and key not in doubts.written):
+        return
+    exists = await ask(b"EXISTS") == 1
+    if not exists and (last := doubts.written.get(key)):
+        doubts.removers.update(dict.fromkeys(earlier, last))
+    doubts.written[key] = command if exists else ()
+    if name in earlier and name in doubts.removers and is_undone_by(command, doubts.removers[name]):
+        doubts.pop(name, None)
+
+
+async def _decide(doubts: Doubts, name: str, words: Sequence[Word], run: Run, check: Ask | None) -> Any:
+    """Gives `WP.DO key token ID stamp+step` the stamp of any earlier call that is in doubt.
+
+    With `check`, that call counts only if the key still has what it stored.
+    """
     stamp, _, step = str(words[4]).partition("+")
     earlier = doubts.get(name)
     doubts[name] = earlier or stamp
@@ -73,8 +106,10 @@ async def _decide(
         if not earlier and (error._unsent or did_nothing(error)):  # a refusal says nothing of an earlier call
             doubts.pop(name, None)
         raise
+    is_inherited = earlier not in (None, stamp) and not isinstance(reply[1], WaypointError)
+    is_void = is_inherited and check and await is_gone(words[5:], check)
     doubts.pop(name, None)
-    return reply
+    return await _decide(doubts, name, words, run, None) if is_void else reply
 
 
 def _end(session: Session, keys: tuple[str, ...], but: str, earlier_runs: bool) -> None:
@@ -92,12 +127,3 @@ def _keys_of(words: Sequence[Word]) -> list[Word]:
     if words[0] != "WP.ATOMIC":
         return [words[1]]
     return [key for operation, key in pairwise(words) if operation in ("SET", "DEL")]  # keys and values are bytes
-
-
-def _has_replaced(command: Sequence[Word], reply: object) -> bool:
-    name, options = command[0].upper() if isinstance(command[0], bytes) else b"", command[2:]
-    if isinstance(reply, WaypointError):
-        return False
-    if name == b"SET":
-        return {b"NX", b"XX", b"IFEQ"}.isdisjoint(options) if b"GET" in options else reply is not None
-    return reply == 1 if name in (b"DELIFEQ", b"SETNX") else name in (b"DEL", b"GETDEL", b"GETSET")

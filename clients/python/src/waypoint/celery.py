@@ -5,15 +5,16 @@ stale data. Celery starts a chord's callback, and any error handler, from one ta
 others. So those sync with every region before their first cache call.
 
 A retry is a new message, and makes its decisions anew. But one with the task's `MessageId` that got no answer keeps
-its ID, and so is not made twice.
+its ID, and so is not made twice. Such a retry is sent only once its task has ended, which may yet undo the decision.
 """
 
+import copy
 import functools
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any
 
-from celery import current_task, signals
+from celery import Task, current_task, signals
 from celery.backends.base import Backend
 
 from . import _homes, _scope, _undecided
@@ -36,6 +37,7 @@ def install() -> None:
     signals.task_prerun.connect(_enter)
     signals.task_postrun.connect(_leave)
     _mark_error_handlers()
+    _hold_retries_in_doubt()
 
 
 @functools.cache
@@ -53,6 +55,23 @@ def _after_every_write(handle: Callable[..., Any]) -> Callable[..., Any]:
             return handle(*args, **kwargs)
 
     return marked
+
+
+@functools.cache
+def _hold_retries_in_doubt() -> None:
+    """`retry` sends its message ahead of `finally` and `on_retry`, and no signal can hold that back."""
+    send = Task.apply_async
+
+    @functools.wraps(send)
+    def apply_async(task: Any, args: Any = None, kwargs: Any = None, *rest: Any, **options: Any) -> Any:
+        has_doubts = _doubts_for({"id": options.get("task_id"), "retries": options.get("retries") or 0})
+        held = getattr(current_task.request, "waypoint_retries", None) if has_doubts else None
+        if held is None or options.get("producer") or options.get("connection"):  # those may be closed by then
+            return send(task, args, kwargs, *rest, **options)
+        held.append((_scope.current(), functools.partial(send, task, *copy.deepcopy((args, kwargs)), *rest, **options)))
+        return task.AsyncResult(options["task_id"])
+
+    Task.apply_async = apply_async
 
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
@@ -128,7 +147,7 @@ def _enter(task: Any, **_: Any) -> None:
     session, senders = _session_of(task.request), _scope.current() if task.request.is_eager else None
     if session and senders:
         senders.merge(session.export())
-    task.request.waypoint_session = senders or session
+    task.request.waypoint_session, task.request.waypoint_retries = senders or session, []
     task.request.waypoint_began_with = session.export().split(".") if session else []
     if stamp := own_stamp(_stamps_of(task.request)):
         task.request.waypoint_doubts = doubts = _undecided.follow(stamp)
@@ -148,4 +167,10 @@ def _session_of(request: Any) -> Session | None:
 
 
 def _leave(task: Any, **_: Any) -> None:
-    _scope.leave(_scope.find(task.request.waypoint_session))
+    held, task.request.waypoint_retries = task.request.waypoint_retries, None
+    try:
+        for session, send in held:
+            with session or nullcontext():
+                send()
+    finally:
+        _scope.leave(_scope.find(task.request.waypoint_session))

@@ -14,7 +14,7 @@ class WaypointError(Exception):
         super().__init__(code, detail)
         self.code = code
         self.detail = detail
-        self._unsent = False  # no copy of a decision may land, though the code leaves that open
+        self._unsent = False  # no copy of a write may land, though the code leaves that open
 
     def __str__(self) -> str:
         return f"{self.code} {self.detail}"
