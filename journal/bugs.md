@@ -252,7 +252,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-lock-left-held-in-python-3-14](a-lock-left-held-in-python-3-14.md) | a hang after a signal | fixed |
 | [a-decision-in-a-fake](a-decision-in-a-fake.md) | a fake that hid a dropped token | fixed |
 | [an-express-login-that-ended-at-30-days](an-express-login-that-ended-at-30-days.md) | a longer life that was not stored | fixed |
-| [a-unary-reply-that-was-read-as-a-stream](a-unary-reply-that-was-read-as-a-stream.md) | a gRPC reply that came ahead of its token | fixed |
+| [a-unary-reply-that-was-read-as-a-stream](a-unary-reply-that-was-read-as-a-stream.md) | a gRPC reply that came ahead of its token | fixed, but for retries through a generic proxy |
 | [the-rows-of-the-clients](the-rows-of-the-clients.md) | what became of each known bug | open |
 
 ## Storage and connections
@@ -413,6 +413,10 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [writes-with-no-version-to-pass](writes-with-no-version-to-pass.md) | an unanswered first call, or a write behind a sync, that beat a later write | fixed |
 | [a-fallback-with-the-same-text](a-fallback-with-the-same-text.md) | three ways to forget a second fallback | fixed |
 | [stamps-of-retries-and-copies](stamps-of-retries-and-copies.md) | Celery's retries and callbacks, and a copied `none` | fixed |
+| [a-retry-and-an-undone-decision](a-retry-and-an-undone-decision.md) | a Celery retry that believed a released hold | fixed, but for scripts |
+| [a-passed-write-and-a-leap](a-passed-write-and-a-leap.md) | a Node.js write that beat a later one | fixed, but for leaps of a minute |
+| [a-stream-beside-an-unsent-write](a-stream-beside-an-unsent-write.md) | a stream that an outage aborted | fixed in part |
+| [a-cookie-for-a-partly-resolved-mark](a-cookie-for-a-partly-resolved-mark.md) | a cookie that got `BADTOKEN` | fixed |
 | [a-touch-that-undid-a-login](a-touch-that-undid-a-login.md) | four faults of the Express store | fixed |
 | [outages-that-ended-other-streams](outages-that-ended-other-streams.md) | five needless failures of streams and messages | fixed |
 | [granian-and-daphne](granian-and-daphne.md) | dropped headers, and broken streams that looked whole | fixed, but a caller may wait |

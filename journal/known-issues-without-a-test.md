@@ -23,4 +23,4 @@ A model compared each sentence of the README's known issues with the tests that 
 | redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that ioredis leaves behind | The races show by chance, and CI has one version. The last two are not written. |
 | Wall clocks that are all fast | An ordinary test demands the early end, which no node can avoid. |
 | Two regions that restore one value, and an `EXPIRE` | Not written. |
-| A Celery retry that undoes its decision by another command, a Node.js write's new ID after a leap, gRPC's lost retry, and crossed counters in an export | Independent models showed each on real processes. No test has been written from their scripts. |
+| Crossed counters in an export | An independent model showed it on real processes. No test has been written from its script. |

@@ -28,7 +28,7 @@ Another independent model found two ways past that rule. A `finally` clause rele
 
 A read by `do` had also ended a doubt, and so had an atomic write with the key's name among its values. Neither does now.
 
-**What is left.** A retry still believes a decision that its task undid after calling `retry`, as in `finally` or `on_retry`. `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` is expected to fail. It also believes one that it has undone in part, as by `HDEL`.
+That left a decision that its task undid after calling `retry`, and one that the retry undid by another command. [A later fix](a-retry-and-an-undone-decision.md) took both.
 
 **Test.** `test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it`.
 

@@ -613,3 +613,4 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | Expected failures whose bugs are fixed | They are ordinary tests: two of migrations, the count of writes on disk, a page of crafted keys, crashes in a checkpoint, a leading delete, a delayed decision, seven of needless refusals, Echo's error handler, and a callee's fallback. | |
 | `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn` | Its two cases with a length are expected failures. No second model has read this. | They had demanded the bug. |
 | `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s before it sends its calls. Its assertions are the same. | Its set-up [needed a fast machine](a-slow-readers-decisions.md#on-a-slow-machine). Without its fix 287 calls or more are refused, where 194 were. |
+| `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` | It is an ordinary test. | Its bug is fixed. |

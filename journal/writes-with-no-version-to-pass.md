@@ -38,7 +38,7 @@ A later independent model read "abandoned" for nine keys in ten, in each of thes
 
 **Cost.** In a passing fault, a decision that its handler did not await before responding may now fail where a retry had cured it. A copy that has left, or one that still awaits a sync, can be decided late as before. A stream's next part must be pinned behind a write that is under way, so one that cannot reach the cache is aborted.
 
-At first a write that was passed never took a new ID. An independent model showed that awaited writes then ended in `BADID` after a leap of the clocks. So it takes one again if no copy can land, and after such a leap may beat its caller's next write.
+At first a write that was passed never took a new ID. An independent model showed that awaited writes then ended in `BADID` after a leap of the clocks. So it takes one again if no copy can land, and after such a leap could beat its caller's next write. [A later fix](a-passed-write-and-a-leap.md) narrowed that.
 
 A write also waited for every earlier one that awaited a sync, so a cut in one cluster held up the writes to another for 5 s. It now waits only for those of its own cluster, as `marks.test.ts` shows.
 

@@ -369,6 +369,7 @@ def test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it(first: str) 
 
 SCRIPTS = {
     "take": "return redis.call('SET', KEYS[1], 'ada', 'NX') and 1 or 0",
+    "take field": "return redis.call('HSETNX', KEYS[1], 'f', 'ada')",
     "release": "return redis.call('DEL', KEYS[1])",
     "pop": "return redis.call('LPOP', KEYS[1])",
 }
@@ -405,3 +406,15 @@ def test_retry_decides_anew_only_what_it_has_undone(
         monkeypatch.setitem(globals(), "cache", real)
         real.do(key := f"{uuid4()} {commands}", *start.split())
         assert outcome(decide_in_steps.delay(key, steps)) == replies
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="nobody can tell what a script has stored")
+@pytest.mark.usefixtures("session")
+def test_retry_believes_no_scripts_hold_that_it_has_released_in_part(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    steps = [["HDEL", "f"], ["EVAL", SCRIPTS["take field"]], ["HGET", "f"]]
+    with Client(cluster.addrs, timeout=60) as real:
+        monkeypatch.setitem(globals(), "cache", real)
+        real.hset(key := f"{uuid4()} in part", {"other": "v"})
+        assert outcome(decide_in_steps.delay(key, steps)) == "1 ada"
