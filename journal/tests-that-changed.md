@@ -614,3 +614,4 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn` | Its two cases with a length are expected failures. No second model has read this. | They had demanded the bug. |
 | `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s before it sends its calls. Its assertions are the same. | Its set-up [needed a fast machine](a-slow-readers-decisions.md#on-a-slow-machine). Without its fix 287 calls or more are refused, where 194 were. |
 | `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` | It is an ordinary test. | Its bug is fixed. |
+| `test_stream_that_is_broken_off_has_no_orderly_end_in_http_1_0` | Two more cases. | Stricter. |

@@ -142,10 +142,22 @@ async def asgi_stream(scope: asgi.Message, _: asgi.Receive, send: asgi.Send) -> 
     await send({"type": "http.response.body", "body": b", ended"})
 
 
+async def pausing_stream(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
+    """Its loop turns after each message, so the server has nothing left to write when it fails."""
+
+    async def send_and_pause(message: asgi.Message) -> None:
+        await send(message)
+        await asyncio.sleep(0.01)
+
+    await asgi_stream(scope, receive, send_and_pause)
+
+
 SERVERS = {
     "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
     "gunicorn, ASGI": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
     "--bind fd://{0} test_endings:asgi_stream",
+    "gunicorn, after a pause": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
+    "--bind fd://{0} test_endings:pausing_stream",
     "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
 }
 

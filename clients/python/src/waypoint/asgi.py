@@ -102,7 +102,8 @@ class Middleware:
             await response.finish()
         finally:
             scope["headers"] = _encode(headers)
-            response.break_off()
+            if response.break_off():
+                await asyncio.sleep(0)  # uvloop closes the socket only then, and the server would first end the body
 
 
 def _renewing(receive: Receive, renew: Callable[[], None]) -> Receive:
@@ -205,10 +206,11 @@ class _Response:
         finally:
             self._end, self._finishing = [], False
 
-    def break_off(self) -> None:
-        """Keeps a stream that has not ended from looking whole."""
+    def break_off(self) -> bool:
+        """Keeps a stream that has not ended from looking whole. Returns whether that took a reset."""
         if self._reset:
             self._reset()
+        return self._reset is not None
 
     async def _settle(self) -> None:
         try:
