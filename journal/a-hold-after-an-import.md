@@ -30,4 +30,8 @@
 
 ## A decision ahead of its row that left the same bytes
 
-The same model sent `INCR` and `SET NX` ahead of rows whose value was 1, and the restore did not name those keys. It takes an equal value for its own, from a retry or an earlier run. It now compares deadlines too, which catches any hold with a TTL (`TestARestoreNamesTheRowsThatDecisionsCameAheadOf`). An equal value with an equal deadline still passes, and `TestARestoreNamesARowThatAnIncrementHasEqualled` is an expected failure.
+The same model sent `INCR` and `SET NX` ahead of rows whose value was 1, and the restore did not name those keys. It takes an equal value for its own, from a retry or an earlier run. It now compares deadlines too, which catches any hold with a TTL (`TestARestoreNamesTheRowsThatDecisionsCameAheadOf`).
+
+That left an equal value with an equal deadline, such as an `INCR` ahead of a row of 1. But a restore's own copy has no date, and every other change has one. The restore now asks for that with `WP.COPIED`, for just those keys, and names the dated ones. A new word in `WP.EXPORT` would have changed the reply for all its readers. `TestARestoreNamesARowThatAnIncrementHasEqualled` shows it, and that a second run passes its own copies.
+
+**Cost.** One more read for a batch with such keys. An import into the cluster that the file came from now names its decided keys and fails, even if none has changed since.

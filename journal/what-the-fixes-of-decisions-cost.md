@@ -53,3 +53,5 @@ So the wait costs a booking about 11 ms at the 99th percentile, when one in twen
 ## Nodes with hundreds of replicas
 
 [A gap's ends for each region](a-gap-that-hid-a-third-region.md) make each replica's tick dearer. With 256 shards, a scope and four retired regions, an idle node took 0.56 of a core, against 0.41 at 51010681; each is one profile of 5 s. On that busy machine, 5 or 6 of 12 `KEYS` calls then got `TRYAGAIN`, against 0 or 1. About a fifth of the rise was in `holes`, which now first asks whether there is a gap. The one run since had 40% of its processors' time stolen, and refused all twelve, so we have not seen that help.
+
+A later comparison, side by side, found the ticks only 5% dearer. The refusals had [another cause](a-listing-of-many-waits.md).

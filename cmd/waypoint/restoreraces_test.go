@@ -28,7 +28,7 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 		`{"key":"joined","kind":"loaded","value":"newer"}`, `{"key":"joined","kind":"written","value":"older"}`,
 		`{"key":"lock","type":"string","value":"1","expires_unix_ms":4102444800000}`, `{"exported":12}`))
 	for key, lost := range map[string]bool{
-		"tax": true, "joined": false, "sold": true, "seen": true, "seat": true, "tags": true, "same": false, "lock": true, "fare": false, "code": false,
+		"tax": true, "joined": false, "sold": true, "seen": true, "seat": true, "tags": true, "same": true, "lock": true, "fare": false, "code": false,
 	} {
 		if err == nil || strings.Contains(out, `differs: "`+key) != lost {
 			t.Errorf("%s is lost: %v; the import gave %v:\n%s", key, lost, err, out)
@@ -37,17 +37,21 @@ func TestARestoreNamesTheRowsThatDecisionsCameAheadOf(t *testing.T) {
 	c.Expect("MGET sold fare code", "*[$1 $455 _]")
 }
 
-// This is expected to fail, for a known issue; see journal/a-hold-after-an-import.md.
 func TestARestoreNamesARowThatAnIncrementHasEqualled(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
 	c, client := resptest.Dial(t, cluster.Node("us-east-1").Addr), caller{t: t, token: "new"}
 	client.do(c, "INCR sold")
-	out, err := waypoint(t, "import", "--dir", cluster.Dir(), fileOf(t, `{"key":"sold","type":"string","value":"1"}`, `{"exported":1}`))
-	if sold := resptest.Text(c.Do("GET", "sold")); err == nil && sold == "$1" {
-		t.Log("expected to fail: the import succeeded, and the count lacks an increment")
-	} else {
-		t.Errorf("this passes now, or fails in another way; the count is %s, and the import gave %v:\n%s", sold, err, out)
+	client.do(c, "INCR seen")
+	file := fileOf(t, `{"key":"sold","type":"string","value":"1"}`, `{"key":"seen","value":"1"}`, `{"key":"left","type":"string","value":"1"}`, `{"exported":3}`)
+	for run := range 2 { // the second meets the first's own copy
+		out, err := waypoint(t, "import", "--dir", cluster.Dir(), file)
+		for key, lost := range map[string]bool{"sold": true, "seen": true, "left": false} {
+			if err == nil || strings.Contains(out, `differs: "`+key) != lost {
+				t.Errorf("%s is lost: %v; run %d gave %v:\n%s", key, lost, run, err, out)
+			}
+		}
+		client.do(c, "SET left 2 NX") // which changes nothing
 	}
 }
 

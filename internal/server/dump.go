@@ -59,6 +59,25 @@ func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], fal
 // In an EXACT session, the read's verdicts on atomic writes come first.
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
 
+// wpCopied says of each key whether it has a value that PUT NX stored, and no decision has changed.
+func (c *plainSession) wpCopied(args [][]byte) error {
+	if err := checkKeys(args[1:]); err != nil {
+		return err
+	}
+	r := plain(gateway.Get, args[1:]...)
+	r.Outlines, r.MaxValue = true, 1
+	return c.run(func(r *request) {
+		c.out = resp.AppendArray(c.out, len(r.Results))
+		for i := range r.Results {
+			var copied int64
+			if r.Results[i].Copied() {
+				copied = 1
+			}
+			c.out = resp.AppendInt(c.out, copied)
+		}
+	}, r)
+}
+
 func (c *plainSession) dump(keys [][]byte, withKinds bool) error {
 	r := plain(gateway.Get, keys...)
 	r.ReadsThrough = withKinds

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
@@ -21,7 +22,8 @@ func (c *plainSession) dbSize([][]byte) error {
 
 // listing is a walk over the keys.
 type listing struct {
-	cursor        uint64
+	// name is as gateway.Op.Listing.
+	cursor, name  uint64
 	matches       func(key []byte) bool
 	seen, matched int
 	only          *keycmd.Type // nil for any
@@ -41,7 +43,7 @@ func (c *plainSession) list(l *listing) error {
 		l.reserved += more
 	}
 	r := plain(gateway.Scan)
-	r.Cursor = l.cursor
+	r.Cursor, r.Listing = l.cursor, l.name
 	c.placeListing(r)
 	readable := c.user.Load().Read
 	var marked [][]byte
@@ -143,7 +145,7 @@ func (c *plainSession) keys(args [][]byte) error {
 	}
 	// A scan may meet a key twice.
 	listed := map[string]bool{}
-	l := listing{most: maxListedBytes, matches: func(key []byte) bool {
+	l := listing{name: rand.Uint64(), most: maxListedBytes, matches: func(key []byte) bool {
 		first := !listed[string(key)] && matches(key)
 		if first {
 			listed[string(key)] = true

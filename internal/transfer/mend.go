@@ -72,11 +72,11 @@ func (m *migration) putCopy(ctx context.Context, r *region, key string, find fun
 
 // refill replaces a string by a fill, so that it can still be evicted. No value has its prefix, so any is a miss.
 func (m *migration) refill(ctx context.Context, r *region, p *pair, confirm func() (bool, error)) (Totals, error) {
-	token, err := textIn(r.do(ctx, "WP.TOKEN")) // it covers what the lane has read
+	read, err := tokenIn(r.do(ctx, "WP.TOKEN")) // it covers what the lane has read
 	if err != nil {
 		return Totals{}, err
 	}
-	lookups, err := r.lookUp(ctx, [][]string{{"WP.LOAD", p.key, token, "PREFIX", rand.Text()}})
+	lookups, err := r.lookUp(ctx, [][]string{{"WP.LOAD", p.key, onlyOrdering(read), "PREFIX", rand.Text()}})
 	if err != nil || lookups[0].ticket == "" {
 		return Totals{}, err
 	}

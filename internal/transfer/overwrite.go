@@ -25,11 +25,11 @@ func (l *Loader) Overwrite(ctx context.Context, rows iter.Seq2[Row, error]) erro
 			inGroup := generation != "" || row.Kind != Written && keyspace.GenerationOf(row.Value) != nil
 			switch value := generation + string(row.Value); {
 			case l.expired(&row):
-				commands, expired = append(commands, []string{"DEL", row.Key}), expired+1
+				commands, expired = append(commands, []string{"WP.DEL", row.Key, r.session(), "ID", "*"}), expired+1
 			case row.Kind == Decided:
 				decided = append(decided, &row)
 			case keyspace.OfGroup([]byte(row.Key)):
-				commands = append(commands, l.withExpiry([]string{"SET", row.Key, value}, &row))
+				commands = append(commands, append(l.withExpiry([]string{"WP.SET", row.Key, value, r.session()}, &row), "ID", "*"))
 			case !inGroup:
 				commands = append(commands, l.setCommand(&row))
 			default:

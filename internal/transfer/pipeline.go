@@ -71,9 +71,13 @@ func (r *region) writeAll(ctx context.Context, commands [][]string) ([]valkey.Va
 }
 
 // session returns a token that covers what writeAll has written.
-func (r *region) session() string {
-	if r.wrote.Cluster == 0 {
+func (r *region) session() string { return onlyOrdering(r.wrote) }
+
+// onlyOrdering returns a token that puts a write after another's past. No row was made from the values
+// there, so it leaves out Values, which would end the fallback of the row's readers.
+func onlyOrdering(t token.Token) string {
+	if t.Values = false; t.Cluster == 0 {
 		return token.New
 	}
-	return r.wrote.String()
+	return t.String()
 }

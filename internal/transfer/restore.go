@@ -47,7 +47,8 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row, unu
 	if err := c.hearHomes(ctx, r, unused); err != nil {
 		return err
 	}
-	return r.dump(ctx, keys, func(page []Row) error {
+	var equal []string
+	err := r.dump(ctx, keys, func(page []Row) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, ours := range page {
@@ -58,7 +59,9 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row, unu
 				if same || c.expired(row) {
 					c.filled = append(c.filled, keyspace.Hash([]byte(row.Key)))
 				}
-			case same && (ours.Kind != Decided || ours.Expires.Equal(row.Expires)) || c.expired(row):
+			case same && ours.Kind != Decided || c.expired(row):
+			case same && ours.Expires.Equal(row.Expires):
+				equal = append(equal, row.Key)
 			case byLoad:
 				c.loaded = append(c.loaded, row.Key)
 			case ours.Kind.ofDecision():
@@ -67,6 +70,34 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row, unu
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return c.checkCopied(ctx, r, equal)
+}
+
+// checkCopied takes keys whose decided values equal their rows. That is right if a retry or an
+// earlier run has stored them, but an INCR from nothing equals a row of 1 too.
+func (c *restoreCheck) checkCopied(ctx context.Context, r *region, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	reply, err := r.do(ctx, append([]string{"WP.COPIED"}, keys...)...)
+	if err != nil {
+		return err
+	}
+	copied, err := reply.AsIntSlice()
+	if err != nil || len(copied) != len(keys) {
+		return errors.Join(errors.New("the reply to WP.COPIED is malformed"), err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, key := range keys {
+		if copied[i] == 0 {
+			c.decided = append(c.decided, key)
+		}
+	}
+	return nil
 }
 
 // hearHomes has r's reads reflect every decision that missed the row of one of the keys. It reads each in its

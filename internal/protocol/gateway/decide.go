@@ -10,6 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // decide has a key's home run a command; see package decider.
@@ -46,6 +47,9 @@ func (op *Op) Watched(i int) *wire.Watch {
 	}
 	return w
 }
+
+// Copied reports whether a Get for Outlines has found a decided value with no date, as only a copy leaves one.
+func (r *Result) Copied() bool { return r.Found && r.Type != table.String && !r.Version.Less(r.date) }
 
 func (c *decide) check(g *Gateway) error {
 	c.command, c.looks = c.Value, c.Plain

@@ -21,6 +21,9 @@ import (
 // ErrThawed refuses an Exact read. Another replica may still have its view.
 var ErrThawed = fmt.Errorf("%w a replica no longer has the versions of the session's view", ErrTryAgain)
 
+// noSlot is the ID of a request whose answer is dropped.
+const noSlot = (1<<slotBits - 1) << partBits
+
 // freeze is a snapshot of no keys on every shard.
 type freeze struct{ look }
 
@@ -34,7 +37,6 @@ func (c *freeze) start(g *Gateway) {
 	req.Cut.Raise(g.home, g.env.Now-nodeview.HorizonStep/4) // an idle node's floor may be behind another's next horizon
 	g.startSnapshot(&c.look)
 	// The round asks one replica of each shard, but any may serve the reads. These answers are dropped.
-	const noSlot = (1<<slotBits - 1) << partBits
 	all := wire.Request{ID: noSlot, Verb: wire.Snapshot, Read: wire.ReadArgs{Freezes: true, TokenCut: req.Read.TokenCut}}
 	for i := range op.parts {
 		shard := op.parts[i].shard

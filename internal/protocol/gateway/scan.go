@@ -25,10 +25,27 @@ func (c *scan) start(g *Gateway) {
 	if !g.plan(c.Op, nil) {
 		return
 	}
+	if c.request.Listing = c.Listing; c.Listing != 0 && c.Cursor == 0 {
+		g.prepareListing(c.Listing)
+	}
 	if c.request.Position = scanPosition(c.Cursor); c.Exact != nil {
 		g.startExact(c.Op, wire.List)
 	} else {
 		g.startRound(c.Op, wire.List)
+	}
+}
+
+// prepareListing has all shards get their fresh reports side by side. In turn, a listing would have hundreds
+// of chances to be refused for a late one. It asks for empty pages, and their answers are dropped.
+func (g *Gateway) prepareListing(name uint64) {
+	empty := wire.Request{ID: noSlot, Verb: wire.List, Position: table.Cursors, Listing: name}
+	for shard := range g.shardsInUse {
+		if !g.env.Map.SetOf(shard).Has(g.home) {
+			continue
+		}
+		if to, _ := g.choose(shard, 0); to != nil {
+			g.network.Ask(to.id, shard, &empty)
+		}
 	}
 }
 

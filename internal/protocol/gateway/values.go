@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/mixed"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // How a token's Values follows dependencies: a write leaves it on its keys' prefixes, and a read
@@ -12,6 +14,9 @@ import (
 // mixPrefixes must be called before any part of a write is sent.
 func (g *Gateway) mixPrefixes(op *Op) {
 	if !op.is(writes) || !op.Token.Values && !g.meetsValues(op) {
+		return
+	}
+	if op.Kind == Decide && !keycmd.Writes(op.Value) { // later readers of its key learn nothing from it
 		return
 	}
 	for _, key := range op.Keys {
@@ -36,7 +41,7 @@ func (g *Gateway) knowsOfValues() bool { return g.env.Mixed.Len() > 0 }
 func (op *Op) writesValue() bool {
 	switch op.Kind {
 	case Set:
-		return op.Revision == 0
+		return op.Revision == 0 && !keyspace.OfGroup(op.Keys[0]) // a generation is no value
 	case Fill:
 		return op.Ticket.Written
 	case Atomic:
