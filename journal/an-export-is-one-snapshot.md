@@ -38,6 +38,20 @@ At first the export then failed. We measured when, on four busy cores, with valu
 
 So a full cache that takes ordinary writes would never have had a backup again, though exports are promised to run beside clients. No budget cures that: a snapshot must keep the old value of every key that is written before it is read, and a full node has no room for them. They could wait on disk, but every read of those keys would then look there. So an export now warns and goes on as it used to, and fails only with `--snapshot`. `TestAFreezeOutlastsMoreWritesThanItsBudget` is an expected failure.
 
+### A warning was no fix
+
+Such a file restores a write without its dependency, and the command exited 0. Three things changed.
+
+- **A busy shard borrows.** A frozen replica may pass its even share while its node is within the sum of the shares. On 256 MiB and 200,000 keys, about 120 changes of one sorted set of 2,000 members lost the snapshot before, and do not now.
+- **An export to a file begins again,** twice, once the old freeze has lapsed. Beside a burst of 3 s, its second try was a snapshot.
+- **It then fails,** but only after it has finished the file and put it in place. So a full cache still has a backup, and its operator knows what kind. `--allow-torn` accepts it.
+
+**Cost.** A script that exports a full, busy cache must add that flag, and takes 11 s and two broken tries longer. Beyond the room, the failure is a needless refusal.
+
+**Tests.** `TestAFreezeLendsABusyShardTheRoomOfTheOthers`, `TestAnExportToAFileBeginsAgainForItsSnapshot` and `TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions`.
+
+**Not built: rolling freezes.** The command could take a new view every 100 ms, first read at the old view each key that has changed since, and remember those keys. Replicas would then keep only 200 ms of writes. But the list of changed keys must be complete at every replica that may serve a page, with open atomic writes and crossings, though replicas stamp entries apart. A miss there is a torn file that passes for a snapshot. This was only weighed on paper.
+
 ## A hot TTL
 
 An independent model testing this change renewed one key's TTL 10,000 times during an export. A `DBSIZE` then held the node for 2.5 s. A lookup walks through every unsettled change of its key's TTL, and the count made one lookup for each. A freeze now gives way at 2,048 such changes, and a shard with many unsettled entries is [counted in pages](what-a-delete-counts.md#dbsize). `TestAFreezeGivesWayToManyChangesOfOneTTL` shows the first.
@@ -48,7 +62,7 @@ An independent model testing this change renewed one key's TTL 10,000 times duri
 | --- | --- | --- |
 | An export lacked 135 of 200 keys whose TTLs were renewed while it ran. | A value was freed 2 s after its old deadline, on the assumption that a horizon which stands still serves no read. | Under a freeze it stays. A full node that has anything to free gives the freeze up. |
 | The restart of one node lost the snapshot. | That replica had passed the view, and its refusal ended the read. | The next replica is asked. |
-| So did 200 changes of one sorted set of 2,000 members. | Each result holds the whole collection, and a shard has only its even share. | None. Beyond that share, other regions' writes would wait on disk. |
+| So did 200 changes of one sorted set of 2,000 members. | Each result holds the whole collection, and a shard has only its even share. | It now [borrows](#a-warning-was-no-fix) the others' shares. |
 
 `TestAFrozenViewOutlastsItsValuesDeadlines` and `TestAFrozenViewIsReadAtThePeersOfAReplicaThatRestarted` show the first two.
 

@@ -611,6 +611,8 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | `slowServer`, `wantReadsAt`, and four tests of short stalls | Unchanged. | **They still repeat a step.** |
 | `TestRedisPyPipelinesLeaveANodeAndCountOnce`, `TestAHedgedReadReportsItsWholeWait`, `TestAnExportHasTheValuesThatOnlyOneReplicaHasKept`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf`, and Daphne's broken stream | More cases or assertions. | Stricter. |
 | Expected failures whose bugs are fixed | They are ordinary tests: two of migrations, the count of writes on disk, a page of crafted keys, crashes in a checkpoint, a leading delete, a delayed decision, seven of needless refusals, Echo's error handler, and a callee's fallback. | |
+| `TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions` | The export that only warns gives `--allow-torn`. A third, with no flag, must have every key and fail. No second model has read this. | Stricter. The default has changed. |
+| `export_is_no_snapshot.py` | It rewrites its keys twice. It is still expected to fail. | Once is now close to the room that a freeze has, and it must show the bug in every run. |
 | `TestARestoreNamesARowThatAnIncrementHasEqualled`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` | The first was an expected failure, and is an ordinary test. The second demands that a `SET NX` which equals its row is named. The lists of commands in `room_test.go` and `test/access` have `WP.COPIED`. No second model has read this. | Stricter. The second had demanded the bug. |
 | `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn` | Its two cases with a length are expected failures. No second model has read this. | They had demanded the bug. |
 | `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s before it sends its calls. Its assertions are the same. | Its set-up [needed a fast machine](a-slow-readers-decisions.md#on-a-slow-machine). Without its fix 287 calls or more are refused, where 194 were. |

@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -31,36 +32,61 @@ func printWarning(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning)
 type exportCmd struct {
 	File string `arg:"" optional:"" help:"The file to write, which is replaced only by a whole export (default: the standard output)."`
 	clusterFlags
-	Region   string `help:"The region to read (default: that of --addr, or else the first)."`
-	Partial  bool   `xor:"whole" help:"Save what can be had, though a region or a node does not answer. The file is then not one snapshot either."`
-	Snapshot bool   `xor:"whole" help:"Fail if so much is written meanwhile that the file cannot be one snapshot."`
+	Region    string `help:"The region to read (default: that of --addr, or else the first)."`
+	Partial   bool   `xor:"whole" help:"Save what can be had, though a region or a node does not answer. The file is then not one snapshot either."`
+	Snapshot  bool   `xor:"whole" help:"Stop, and keep the old file, if so much is written meanwhile that the new one cannot be one snapshot."`
+	AllowTorn bool   `xor:"whole" help:"Succeed in that case, with a warning."`
 	sourceFlags
 }
 
+// snapshotTries is how often an export to a file begins, so that a burst of writes does not cost it its snapshot.
+const snapshotTries = 3
+
+// errTorn ends an export whose file is whole.
+var errTorn = errors.New("the export has every key, but is not one snapshot; run it at a quieter time, or accept that with --allow-torn")
+
 func (*exportCmd) Help() string {
-	return `The export has every write that any region had acknowledged before it began, or it fails. It is one snapshot of the region, unless it warns that it is not.`
+	return `The export has every write that any region had acknowledged before it began, or it fails. It is one snapshot of the region, or else it finishes its file and then fails.`
 }
 
 func (c *exportCmd) Validate() error {
-	if (c.Partial || c.Snapshot) && c.From != "" {
-		return errors.New("--partial and --snapshot are for an export of Waypoint, not of --from")
+	if (c.Partial || c.Snapshot || c.AllowTorn) && c.From != "" {
+		return errors.New("--partial, --snapshot and --allow-torn are for an export of Waypoint, not of --from")
 	}
 	return nil
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
 	if c.File == "" {
-		return c.export(ctx, os.Stdout)
+		return c.export(ctx, os.Stdout, c.Snapshot)
 	}
 	if info, err := os.Lstat(c.File); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file; redirect the standard output to it instead", c.File)
 	}
+	return c.tryForSnapshot(ctx, c.exportToFile)
+}
+
+func (c *exportCmd) tryForSnapshot(ctx context.Context, export func(ctx context.Context, onlySnapshot bool) error) error {
+	for range snapshotTries - 1 {
+		err := export(ctx, true)
+		if !errors.Is(err, transfer.ErrNoSnapshot) {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "beginning again, since", err)
+		if !ctxtime.Sleep(ctx, transfer.ThawsWithin) { // or the old versions would take the next try's room
+			return ctx.Err()
+		}
+	}
+	return export(ctx, c.Snapshot)
+}
+
+func (c *exportCmd) exportToFile(ctx context.Context, onlySnapshot bool) error {
 	file, err := renameio.NewPendingFile(c.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(c.File)))
 	if err != nil {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // it only removes what is unfinished
-	err = c.export(ctx, file)
+	err = c.export(ctx, file, onlySnapshot)
 	if whole(err) {
 		err = errors.Join(err, file.CloseAtomicallyReplace())
 	}
@@ -70,12 +96,12 @@ func (c *exportCmd) Run(ctx context.Context) error {
 // whole reports whether a source gave all that Waypoint can hold.
 func whole(err error) bool {
 	_, leftOut := errors.AsType[*transfer.LeftOutError](err)
-	return err == nil || leftOut
+	return err == nil || leftOut || errors.Is(err, errTorn)
 }
 
-func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
+func (c *exportCmd) export(ctx context.Context, output io.Writer, onlySnapshot bool) error {
 	writer, progress, rows := jsonrows.NewWriter(output), newProgress(time.Now()), 0
-	readErr := c.read(ctx, writer.Begin, func(page []transfer.Row) error {
+	readErr := c.read(ctx, onlySnapshot, writer.Begin, func(page []transfer.Row) error {
 		for i := range page {
 			if err := writer.Write(&page[i]); err != nil {
 				return err
@@ -100,7 +126,7 @@ func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 func exported(rows int) (int, string) { return rows, fmt.Sprintf("%d exported", rows) }
 
 // read tells begin how old the rows may be, before it reads any row.
-func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink transfer.Sink) error {
+func (c *exportCmd) read(ctx context.Context, onlySnapshot bool, begin func(time.Time) error, sink transfer.Sink) error {
 	if c.From != "" {
 		if err := begin(time.Now()); err != nil {
 			return err
@@ -147,12 +173,14 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	if mayHaveHoles(m, r, reports) {
 		opts.Uneven = m.Regions[r].Nodes
 	}
+	var torn bool
 	if !c.Partial {
 		var thaw func()
 		goOn := func(why error) {
+			torn = true
 			printWarning(fmt.Sprint(why, "; so it may hold a write without one that came before"))
 		}
-		if c.Snapshot {
+		if onlySnapshot {
 			goOn = nil
 		}
 		if opts, thaw, err = transfer.Freeze(ctx, opts, goOn); err != nil {
@@ -160,5 +188,8 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 		}
 		defer thaw()
 	}
-	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
+	if err = transfer.FromWaypoint(ctx, opts, m, c.Match, sink); err == nil && torn && !c.AllowTorn {
+		return errTorn
+	}
+	return err
 }

@@ -12,10 +12,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
@@ -102,7 +104,8 @@ func TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true, ServeArgs: []string{"--memory-limit=128MiB"}})
 	c := resptest.Dial(t, cluster.Node("us-east-1").Addr)
 	setPages(t, c, testutil.Noise("old", 400))
-	whole, plain := startPausedExport(t, cluster, "--snapshot"), startPausedExport(t, cluster)
+	whole, plain := startPausedExport(t, cluster, "--snapshot"), startPausedExport(t, cluster, "--allow-torn")
+	byDefault := startPausedExport(t, cluster)
 	for range 2 {
 		setPages(t, c, testutil.Noise("new", 800))
 	}
@@ -110,7 +113,37 @@ func TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions(t *testing.T) {
 		t.Errorf("the export ended with %v", err)
 	}
 	if values, err := plain.finish(); len(values) != pages || !strings.Contains(plain.stderr.String(), "warning: the export is not one snapshot") {
-		t.Errorf("without --snapshot it has %d keys, and ended with %v:\n%s", len(values), err, &plain.stderr)
+		t.Errorf("with --allow-torn it has %d keys, and ended with %v:\n%s", len(values), err, &plain.stderr)
+	}
+	values, err := valuesIn(byDefault.rows)
+	if ended := byDefault.cmd.Wait(); len(values) != pages || ended == nil || !strings.Contains(byDefault.stderr.String(), "--allow-torn") {
+		t.Errorf("with no flag it has %d keys (%v), and ended with %v:\n%s", len(values), err, ended, &byDefault.stderr)
+	}
+}
+
+func TestAnExportToAFileBeginsAgainForItsSnapshot(t *testing.T) {
+	for _, c := range []struct {
+		cmd    exportCmd
+		losses int
+		want   string
+	}{
+		{exportCmd{}, 0, "[true] <nil>"},
+		{exportCmd{}, 1, "[true true] <nil>"},
+		{exportCmd{}, 3, "[true true false] <nil>"},
+		{exportCmd{Snapshot: true}, 3, "[true true true] " + transfer.ErrNoSnapshot.Error()},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var tries []bool
+			err := c.cmd.tryForSnapshot(t.Context(), func(_ context.Context, onlySnapshot bool) error {
+				if tries = append(tries, onlySnapshot); onlySnapshot && len(tries) <= c.losses {
+					return transfer.ErrNoSnapshot
+				}
+				return nil
+			})
+			if got := fmt.Sprint(tries, " ", err); got != c.want {
+				t.Errorf("with %d snapshots lost: %s; want %s", c.losses, got, c.want)
+			}
+		})
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // A freeze lasts 5 s, and a lease a minute. A node that takes renewTimeout over a renewal is left for the next.
 const renewEvery, renewTimeout = 500 * time.Millisecond, time.Second
 
+// ThawsWithin is how long replicas may keep a freeze that is no longer renewed.
+const ThawsWithin = 5*time.Second + renewEvery
+
 // RetainDeletes has the cluster at opts.Addrs remember deletes until stop is called,
 // so that rows may take any time to load. It reports no error: should the lease lapse,
 // servers refuse the rows that they can no longer judge, and Import fails with ErrForgotten.

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -80,6 +82,30 @@ func TestAFreezeGivesWayToManyChangesOfOneTTL(t *testing.T) {
 		}
 		if unsettled := m.node.Status().Replicas[0].Unsettled; unsettled > 2200 {
 			w.failf("%d changes are unsettled", unsettled)
+		}
+	})
+}
+
+// One shard of sixteen takes about four times its even share, from both regions.
+func TestAFreezeLendsABusyShardTheRoomOfTheOthers(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.shards, p.tuning.SpillBytes = 16, 1<<20 }, func(w *world) {
+		m := w.regions[0][0]
+		start := w.must(m, "board", gateway.Op{Kind: gateway.Set, Value: []byte("399")}).Token
+		view := w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
+		rewrite := func(times int) {
+			for i := range times {
+				w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start})
+				w.must(w.regions[i%2][0], "board", gateway.Op{Kind: gateway.Set, Value: []byte(testutil.Noise(fmt.Sprint(i), 4<<10))})
+			}
+			w.runFor(200 * ms)
+		}
+		rewrite(64)
+		if read := w.readExactly(m, "board", view); read.Err != nil || string(read.Results[0].Value) != "399" {
+			w.failf("the view is lost: %v", read.Err)
+		}
+		rewrite(256)
+		if err := w.readExactly(m, "board", view).Err; !errors.Is(err, gateway.ErrThawed) {
+			w.failf("beyond the node's budget, a read ends with %v", err)
 		}
 	})
 }

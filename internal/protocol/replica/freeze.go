@@ -36,6 +36,7 @@ func (s *upkeep) freeze(name *stamp.Vector) {
 		s.freezes[i].until = until
 	} else if len(s.freezes) < maxFreezes {
 		s.freezes = append(s.freezes, freeze{name: *name, horizon: s.floors[1], until: until})
+		s.frozen = true
 	}
 }
 
@@ -44,13 +45,13 @@ func (s *upkeep) nextHorizon() *stamp.Vector {
 	if len(s.freezes) == 0 {
 		return &s.floors[1]
 	}
-	_, entries, bytes := s.store.Sizes()
-	costly := entries > maxFrozenEntries || bytes > max(s.env.UnsettledBytes, s.env.LentBytes) || s.store.LongestWalk() > maxFrozenWalk
+	_, entries, _ := s.store.Sizes()
+	costly := entries > maxFrozenEntries || !s.withinBudget() || s.store.LongestWalk() > maxFrozenWalk
 	// Neither a delete nor an expiry frees anything meanwhile.
 	costly = costly || s.env.Full && entries+s.store.Expiring() > 0
 	s.freezes = slices.DeleteFunc(s.freezes, func(f freeze) bool { return costly || f.until < s.env.Mono })
 	next := s.floors[1]
-	if len(s.freezes) > 0 {
+	if s.frozen = len(s.freezes) > 0; s.frozen {
 		next.Limit(&s.freezes[0].horizon)
 	}
 	return &next

@@ -25,6 +25,8 @@ type holdings struct {
 	// closed is the promise that all the replica stores from now on gets a later stamp.
 	closed stamp.Time
 	gap    wire.Gap
+	// frozen says that a freeze holds the horizon back; see freeze.go.
+	frozen bool
 	seams  [stamp.MaxRegions][]seam
 	// floors are the floor at the last two steps. The horizon is the one before.
 	floors [2]stamp.Vector

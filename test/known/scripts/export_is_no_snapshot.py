@@ -1,6 +1,6 @@
-"""An export holds a write, and not one that came before it in the same session.
+"""An export holds a write, and not one that came before it in the same session. It says so, and fails.
 
-The export waits for its reader while a client rewrites every key in order. CONTROL=1 rewrites them beforehand.
+The export waits for its reader while a client rewrites every key in order, twice. CONTROL=1 rewrites them beforehand.
 """
 
 import json
@@ -22,7 +22,7 @@ with wp.dev(1, "--", "--memory-limit=128MiB") as cluster:
     with subprocess.Popen([wp.BIN, "export", "--dir", cluster.dir], stdout=subprocess.PIPE) as export:
         assert export.stdout
         lines = [export.stdout.readline()]
-        if not wp.CONTROL:
+        for _ in range(0 if wp.CONTROL else 2):
             write(conn, "new")
         lines += export.stdout.readlines()
 values = {row["key"]: row["value"][:3] for row in map(json.loads, lines) if "key" in row}
