@@ -289,7 +289,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-salvage-and-memory](a-salvage-and-memory.md) | five times the limit after a restore | open |
 | [a-purge-overtook-a-salvage](a-purge-overtook-a-salvage.md) | lost deletes that were never repeated | fixed |
 | [a-small-backlog-on-full-nodes](a-small-backlog-on-full-nodes.md) | logs with no room to borrow | open |
-| [checkpoints-that-were-cut-short](checkpoints-that-were-cut-short.md) | a copy on disk for each crash | open: one replica's size for each |
+| [checkpoints-that-were-cut-short](checkpoints-that-were-cut-short.md) | a copy on disk for each crash | fixed, but for a planned restart of a replica with tombstones on disk |
 | [owner-ids](owner-ids.md) | more stores than an arena could name | fixed |
 | [a-transaction-revived-a-deleted-key](a-transaction-revived-a-deleted-key.md) | a late change of TTL after a purge | fixed |
 | [refused-at-once-for-a-write](refused-at-once-for-a-write.md) | a dead shard that failed a whole pipeline | fixed |

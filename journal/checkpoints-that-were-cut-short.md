@@ -31,6 +31,14 @@ One small record for each replica in each checkpoint. Released journals have no 
 
 A replay notes a digest of 128 bits for each record and entry that follows a checkpoint's name, and forgets them at that replica's end. The resumed checkpoint walks the whole store, and journals only what has no digest there. A checkpoint that begins the journal is never resumed, so an ordinary replay hashes nothing.
 
-It costs 16 bytes of heap for each such record, until that replica is done. A record that has changed since is written again, and so is an entry that has settled into a record. A planned restart reads no journal, and so still starts that replica again.
+It costs 16 bytes of heap for each such record, until that replica is done. A record that has changed since is written again, and so is an entry that has settled into a record. A planned restart reads no journal, and so has no digests; see below.
 
 `TestCrashesDuringACheckpointAddNothingToTheDisk` was an expected failure, and passes. `TestACheckpointThatLeavesOutWhatItHadWrittenLacksNothing` fails if too much is left out.
+
+## After a planned restart
+
+Here the cursor is good, since the next process inherits the table with every record in its place. So the cursor goes with the kept memory, in the record that names the checkpoint. The resumed checkpoint writes the unsettled entries again, and goes on from there. No journal's format changes.
+
+Tombstones in an archive are the exception. They are replayed into the table, perhaps behind the cursor, and the checkpoint would never write them. A replica that has any starts again, as before. That loss was reasoned, and not shown; `TestAKeptCheckpointStartsAgainIfTombstonesAreArchived` holds the rule.
+
+In `TestPlannedRestartsDuringACheckpointAddNothingAndLoseNothing`, twelve restarts had grown the journal by 926 KB for 500 KB of keys. It now stays under 625 KB. The test loses keys if the cursor is moved on by an eighth.

@@ -17,7 +17,7 @@ No caller should freeze a node, or take it past its memory or disk. These are th
 | H12 | short-lived keys pass the disk | [fixed](leases-in-a-row.md#the-lease-gives-way) between fills | `TestALeaseGivesWayToTheDisk` |
 | | | open with `evict`, and for long keys that live just over a minute; [both tried](tombstones-and-the-disk.md#two-tries-at-what-is-left) | `TestANodeThatEvictsKeepsWithinItsDisk`, `TestLongKeysThatLiveOverAMinuteKeepWithinTheDisk` |
 | H13, R28 | a fill passes the disk, or gets others `OOM` | [fixed](leases-in-a-row.md#the-lease-gives-way) | `TestALeaseGivesWayToTheDisk` |
-| H14 | crashes in a compaction add to the disk | [fixed](checkpoints-that-were-cut-short.md); a planned restart still does, by reading | `TestCrashesDuringACheckpointAddNothingToTheDisk` |
+| H14 | crashes in a compaction add to the disk | [fixed](checkpoints-that-were-cut-short.md); a planned restart still does if the replica has tombstones on disk | `TestCrashesDuringACheckpointAddNothingToTheDisk` |
 | H16 | `OOM` after long keys have gone | open; [tried](bounds-that-stay-open.md) | `TestANodeWhoseLongKeysHaveAllEndedTakesWrites` |
 | H17 | values that expire together | [mended in part](expiring-together.md) | `values_that_expire_together.py` |
 | H21 | floods of writes make reads late | [mended in part](a-crowd-of-busy-connections.md); a further try failed | `streams_of_writes_delay_a_read.py` |

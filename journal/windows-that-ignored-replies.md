@@ -17,6 +17,6 @@ These are single runs on three real nodes with a limit of 64 MiB, and so a bound
 
 **Cost.** A connection has at most 16 such writes under way, whatever their replies turn out to be. Calls with a client's ID are as before.
 
-**What is left.** Each connection still holds its buffers and some dozens of calls, so hundreds pass the bound of a small node. So can dozens that each have 16 long replies under way. One that has asked for `WP.UNORDERED` keeps its whole window, since its other sessions must not wait for one reply.
+**What is left.** Each connection still holds its buffers and some dozens of calls, so hundreds pass the bound of a small node. So can dozens that each have 16 long replies under way: 24 of the first kind of pipeline took 162 MiB, and 48 took 647. One that has asked for `WP.UNORDERED` keeps its whole window, since its other sessions must not wait for one reply.
 
 **Tests.** `TestTheWindowBoundsTheLongRepliesOfWritesWithoutAnID`, which covers every command that writes, and `TestFewCallsLineUpBehindAReplyThatLacksRoom`. Both fail without their fixes.

@@ -52,13 +52,56 @@ func TestACheckpointThatLeavesOutWhatItHadWrittenLacksNothing(t *testing.T) {
 				w.failf("%v still has what came before its checkpoint", m)
 			}
 		}
-		stopAll(w.machines)
-		startAll(w.machines)
-		w.awaitReady()
-		for i := range keys {
-			if key := fmt.Sprintf("%0*d", keyBytes, i); !w.must(w.machines[0], key, gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Found {
-				w.failf("key %d is gone", i)
+		w.expectKeysAfterACrashOfAll(keys, keyBytes)
+	})
+}
+
+func (m *machine) restartInCheckpointAfter(bytes int) {
+	m.enter()
+	m.node.ContinueCheckpoint(bytes)
+	m.leave()
+	if m.stopAsPlanned(); m.kept == nil {
+		m.w.failf("%v could not keep its memory", m)
+	}
+	m.start()
+}
+
+// As above, every disk is left with nothing but such a checkpoint.
+func TestPlannedRestartsDuringACheckpointAddNothingAndLoseNothing(t *testing.T) {
+	const keys, keyBytes = 1000, 500
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		_, _ = w.setMany(w.machines[0], keys, keyBytes, 0, 10)
+		w.runFor(second)
+		for _, m := range w.machines {
+			size := func() int { return len(slices.Concat(m.disk.batches...)) }
+			first, before := &m.disk.batches[0][0], size()
+			m.checkpoint()
+			for range 12 {
+				m.restartInCheckpointAfter(keys * keyBytes / 16)
+			}
+			m.enter()
+			m.node.ContinueCheckpoint(2 * keys * keyBytes)
+			m.writeJournal()
+			m.leave()
+			if grown := size() - before; grown > keys*keyBytes*5/4 {
+				w.failf("the journal has grown by %d bytes, for keys of %d", grown, keys*keyBytes)
+			}
+			if w.runFor(30 * second); &m.disk.batches[0][0] == first {
+				w.failf("%v still has what came before its checkpoint", m)
 			}
 		}
+		w.expectKeysAfterACrashOfAll(keys, keyBytes)
 	})
+}
+
+func (w *world) expectKeysAfterACrashOfAll(keys, keyBytes int) {
+	stopAll(w.machines)
+	startAll(w.machines)
+	w.awaitReady()
+	for i := range keys {
+		if key := fmt.Sprintf("%0*d", keyBytes, i); !w.must(w.machines[0], key, gateway.Op{Kind: gateway.Get, Plain: true}).Results[0].Found {
+			w.failf("key %d is gone", i)
+		}
+	}
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 )
 
 // replayFrames returns a replica that has replayed a journal.
@@ -70,5 +73,25 @@ func TestABrokenCheckpointIsDisownedWithoutRewritingIt(t *testing.T) {
 	second := replayFrames(t, append(frames, batch...))
 	if second.replaying.hollow || second.id.Complete || second.origins[1].held() != (wire.Positions{}) || keysHeld(second) != keysHeld(first) || keysHeld(first) < 50 {
 		t.Errorf("hollow %v, complete %v, at %v with %d keys", second.replaying.hollow, second.id.Complete, second.origins[1].held(), keysHeld(second))
+	}
+}
+
+func TestAKeptCheckpointStartsAgainIfTombstonesAreArchived(t *testing.T) {
+	const entries = 500
+	s, _ := activeReplica()
+	deletion := remoteEntry(start-stamp.Second, 0, 0)
+	deletion.Flags = mvcc.Dead
+	settleEach(s, deletion)
+	takeBulk(s, entries)
+	settleBulk(s, entries)
+	s.checkpoint.BeginCheckpoint()
+	s.checkpoint.ContinueCheckpoint(bulkValueBytes)
+	if s.checkpoint.keptCursor() == 0 {
+		t.Fatal("it starts again with no archive")
+	}
+	s.store.Limits.Expired = start + stamp.Second
+	mvcc.NewReclaimer(scratch.InMemory(), false).Reclaim([]*mvcc.Store{s.store}, mvcc.Goal{})
+	if at := s.checkpoint.keptCursor(); at != 0 {
+		t.Errorf("it goes on from %d, with %d bytes archived", at, s.store.ArchivedBytes())
 	}
 }

@@ -41,7 +41,7 @@ func (s *Replica) KeepRest(w *wire.Writer) {
 	}
 	s.keepCrossings(w)
 	name := s.checkpoint.checkpointNamed
-	if w.Put(s.shard, &wire.State{Step: checkpointName, Life: name}); s.checkpoint.checkpointing {
+	if w.Put(s.shard, &wire.State{Step: checkpointName, Life: name, Cursor: s.checkpoint.keptCursor()}); s.checkpoint.checkpointing {
 		name = 0
 	}
 	w.Put(s.shard, &wire.State{Step: checkpointEnd, Life: name})
