@@ -78,4 +78,12 @@ Those of `cmd/waypoint/exportsnapshot_test.go`, and `TestAFreezeKeepsItsViewAtEv
 
 ## Crossed counters during an export
 
-An independent model testing these fixes gave 16 busy counters one far `DEL` each, and ran an export. After 20 s the node made 370 to 490 decisions a second, against 8,300 without the deletes. By reading, the delete cannot settle while the view is frozen, and each tick copies all of the key's unsettled entries to see whether its crossing has ended. No answer was wrong, and no read took over 23 ms. No fix was tried.
+An independent model testing these fixes gave 16 busy counters one far `DEL` each, and ran an export. After 20 s the node made 370 to 490 decisions a second, against 8,300 without the deletes. By reading, the delete cannot settle while the view is frozen, and each tick copies all of the key's unsettled entries to see whether its crossing has ended. No answer was wrong, and no read took over 23 ms.
+
+Each new result also walked through all of the crossing's results, to journal its own.
+
+**Fix.** The check takes the key's lanes side by side, copies nothing, and stops at the first write that is no result. A new result is found by bisection. With 10,000 unsettled results, a decision and a tick took 412 µs, and now 1.7 µs. On real processes, one connection's decisions a second in the last 5 s of 20 were 2,745 before and 6,243 after, against 5,532 without the deletes. Each is one run.
+
+**Cost.** None. A write from the home's own region that lies behind many results is still found by a walk.
+
+**Test.** `TestTendingACrossingCopiesNoneOfItsKeysResults`. Only `BenchmarkACrossedCounterInAnExport` shows the second cause.

@@ -23,4 +23,3 @@ A model compared each sentence of the README's known issues with the tests that 
 | A Django constant that has just expired in a cut, and the wait under Granian | Ordinary tests demand both waits. |
 | redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that ioredis leaves behind | The races show by chance, and CI has one version. The last two are not written. |
 | Wall clocks that are all fast | An ordinary test demands the early end, which no node can avoid. |
-| Crossed counters in an export | An independent model showed it on real processes. No test has been written from its script. |

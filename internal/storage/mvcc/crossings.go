@@ -167,11 +167,23 @@ func (c *Crossings) Note(s *Store, hash uint64, key []byte, r *Record, e *Entry,
 	if !isNew && !Decided(r) && r.Version.Time != 0 {
 		c.tell(x, KeptResult{Entry: &Entry{Key: key, Record: Record{Version: r.Version, Expires: r.Expires, Flags: r.Flags, History: r.History}}})
 	}
-	for _, k := range x.results {
-		if isNew || k.Version == r.Version {
-			c.tell(x, k)
-		}
+	changed := x.results
+	if !isNew {
+		changed = x.copiesOf(r.Version)
 	}
+	for _, k := range changed {
+		c.tell(x, k)
+	}
+}
+
+// copiesOf returns the results of one version. A busy key has thousands of others during an export.
+func (x *crossing) copiesOf(version stamp.Version) []KeptResult {
+	first, _ := slices.BinarySearchFunc(x.results, version, func(o KeptResult, v stamp.Version) int { return compareVersions(o.Version, v) })
+	end := first
+	for end < len(x.results) && x.results[end].Version == version {
+		end++
+	}
+	return x.results[first:end]
 }
 
 // rejudge is for a delete that is overruled, though a later copy of it came first and was given way to.
@@ -394,8 +406,24 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 }
 
 // hasOnlyResults reports whether no other record of an entry's key is in the store. A busy key's last result never settles.
+//
+// It takes the lanes side by side, since the write that crossed is among the first of its own, and the home's may be long.
 func (s *Store) hasOnlyResults(e *Entry) bool {
-	return !s.hasSpilled() && !slices.ContainsFunc(s.allOf(e.Hash, e.Key, nil), func(held *Entry) bool { return !Decided(&held.Record) })
+	if settled, found := s.settled.Get(e.Hash, e.Key); s.hasSpilled() || found && !Decided(&settled) {
+		return false
+	}
+	lists := s.chains.of(e.Hash, e.Key).lists()
+	for i, more := 0, true; more; i++ {
+		more = false
+		for j := range lists {
+			if links := lists[j].links; i < len(links) {
+				if more = true; !Decided(&links[i].entry.Record) && bytes.Equal(links[i].entry.Key, e.Key) {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // Ruled is a Store as readers see it, with its Crossings.
