@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -152,7 +153,11 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		a.initialize(ctx, s)
 		return nil, nil
 	case DoSurvey:
-		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
+		present := a.survey(ctx, s, callTimeout, message{WantVitals: true})
+		if cmp.Or(ctx.Err(), a.ctx.Err()) != nil { // its calls were broken off, and those nodes would pass for silent
+			return nil, errors.New("this node is stopping")
+		}
+		return present, nil
 	case DoDrain, DoUndrain, DoRecover, DoClose, DoOpen:
 		return nil, a.toLeader(ctx, s, c)
 	case DoCheck, DoRestart, DoTune, DoBootstrap:
