@@ -42,3 +42,5 @@ Here the cursor is good, since the next process inherits the table with every re
 Tombstones in an archive are the exception. They are replayed into the table, perhaps behind the cursor, and the checkpoint would never write them. A replica that has any starts again, as before. That loss was reasoned, and not shown; `TestAKeptCheckpointStartsAgainIfTombstonesAreArchived` holds the rule.
 
 In `TestPlannedRestartsDuringACheckpointAddNothingAndLoseNothing`, twelve restarts had grown the journal by 926 KB for 500 KB of keys. It now stays under 625 KB. The test loses keys if the cursor is moved on by an eighth.
+
+Three real nodes with 200 MB were restarted together 18 times under writes, in a build that printed its cursor. 23 replicas went on from the middle. After seven compactions every node was killed, and each then had all 50,000 keys.
