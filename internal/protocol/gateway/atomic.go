@@ -163,7 +163,7 @@ func (c *atomic) next(g *Gateway) {
 	}
 	switch c.endStep(op); {
 	case step == wire.MarkStep && c.committedTooLate(g):
-		g.refuse(op, errUnacked)
+		g.refuse(op, ErrLapsed)
 	case len(c.later) > 0:
 		c.parts, c.later = c.later, nil
 		g.sendStep(op)

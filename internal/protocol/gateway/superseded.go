@@ -108,6 +108,9 @@ func (l *look) outlasts(g *Gateway, m *wire.KeyMark, record mvcc.Record) bool {
 	return l.Kind != Decide && found != nil && mvcc.Overrules(found, &record)
 }
 
+// ErrLapsed is the answer to a write that has committedTooLate.
+var ErrLapsed = fmt.Errorf("%w", errUnacked)
+
 // committedTooLate reports whether a write or its marks were confirmed only after its ID had lapsed.
 // A result that has missed it may then have the higher version, so it must not be acknowledged.
 func (w *write) committedTooLate(g *Gateway) bool {
