@@ -65,3 +65,26 @@ func TestAnAtomicWriteThatIsFinishedLateErasesNoLaterFill(t *testing.T) {
 		mend()
 	})
 }
+
+func TestAWriteThatAFillHasSteppedOverIsRefused(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m, id := w.machines[0], w.fillAfterDelete()
+		stepped := w.seatOp(gateway.Set, []byte("455"))
+		stepped.ID = id.Plus(2)
+		w.expectError(w.attempt(m, stepped), gateway.ErrBadID)
+		w.expectSeat("399")
+		stepped.ID = stamp.Version{Time: id.Time} // and so one that loses to the delete
+		w.expectError(w.attempt(m, stepped), nil)
+		w.insist(m, w.seatOp(gateway.Set, []byte("455")))
+		w.expectSeat("455")
+	})
+}
+
+// fillAfterDelete deletes the seat in the first region, and fills it. It returns the delete's ID.
+func (w *world) fillAfterDelete() stamp.Version {
+	m, del := w.machines[0], w.seatOp(gateway.Del, nil)
+	del.ID.Rand = 1
+	miss := w.insist(m, gateway.Op{Keys: del.Keys, Load: new(wire.LoadOptions), Token: w.insist(m, del).Token})
+	w.insist(m, gateway.Op{Kind: gateway.Fill, Keys: del.Keys, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+	return del.ID
+}

@@ -409,3 +409,18 @@ func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T
 		w.expectHeldThroughout(held, far[1:])
 	})
 }
+
+// Until the message arrives, the home is as it would be had none been sent. So it must show the set.
+func TestASetReplacesAHoldBeforeALaterMessageArrives(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 100*ms, 100*ms }, func(w *world) {
+		home, far := w.regions[0][0], w.regions[1][0]
+		w.runFor(second)
+		w.insist(far, w.seatOp(gateway.Set, []byte("set")))
+		w.runFor(40 * ms)
+		w.insist(far, asStep(blindWrites["a delete"], w.stampAt(far), 0))
+		w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+		w.stepUntil("the set", func() bool {
+			return string(w.insist(home, gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Value) == "set"
+		})
+	})
+}

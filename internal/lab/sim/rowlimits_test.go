@@ -12,14 +12,16 @@ import (
 // In these races a key that has a loader may become a miss. It never shows the older value, and the next load is cached.
 
 func TestAWriteThatAFillHasSteppedOverEndsThatFill(t *testing.T) {
-	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.runFor(second)
+		w.part(w.regions[0], w.regions[1], 400*ms) // a replica that had the fill would refuse the write
 		id := stamp.Version{Time: m.clock(), Rand: 1}
 		del := w.must(m, "price", gateway.Op{Kind: gateway.Del, ID: id})
 		miss := w.must(m, "price", gateway.Op{Kind: gateway.Get, Load: new(wire.LoadOptions), Token: del.Token})
 		w.must(m, "price", gateway.Op{Kind: gateway.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
-		w.must(m, "price", gateway.Op{Kind: gateway.Set, Value: []byte("455"), ID: id.Plus(2)})
+		w.must(w.regions[1][0], "price", gateway.Op{Kind: gateway.Set, Value: []byte("455"), ID: id.Plus(2)})
+		w.runFor(400*ms + convergeWithin)
 		if got := w.must(m, "price", gateway.Op{Kind: gateway.Get, Plain: true}).Results[0]; got.Found && string(got.Value) != "455" {
 			w.failf("the key has %q", got.Value)
 		}

@@ -21,9 +21,9 @@ type cell struct {
 	retimed stamp.Version
 	past    stamp.Vector
 	now     stamp.Time
-	// version and dates are those of the result; see place.go.
-	version stamp.Version
-	dates   mvcc.Dates
+	// version and dates are those of the result, and idleVersion is its version if nothing has changed; see place.go.
+	version, idleVersion stamp.Version
+	dates                mvcc.Dates
 	// marked says that an atomic write may beat the base. Unsure says that the key has no value here, but
 	// that a blind one could come back: by a change of its TTL, or from a replica that has not evicted it.
 	marked, unsure bool
@@ -40,7 +40,7 @@ func TypeOf(t table.Type) keycmd.Type {
 	return keycmd.Type(max(t, table.DecidedString) - table.DecidedString)
 }
 
-// cellOf returns a key's cell, or nil if it cannot be read yet. Its result will lie above any from before lostAt.
+// cellOf returns a key's cell, or nil if it cannot be read yet. A result that changes it will lie above any from before lostAt.
 func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	if c := d.cells[string(key)]; c != nil {
 		return c
@@ -59,8 +59,8 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 		marks = marks[1:]
 	}
 	c := &cell{key: bytes.Clone(key), past: found.Past, now: found.Now, marked: len(marks) > 0}
-	c.version = mvcc.VersionAfter(&base, max(d.lift(&base, marks, b), lostAt+1))
-	if undone != nil && undone.Version.Time <= lostAt {
+	c.version, c.idleVersion = d.versionsAfter(&base, d.lift(&base, marks, b), lostAt)
+	if undone != nil && undone.Version.Time <= b.LostAt { // an earlier home's loss may be from after its release
 		undone = nil
 	} else if undone != nil {
 		base, live = *undone, true

@@ -2,6 +2,7 @@ package decider
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -27,6 +28,28 @@ func (d *Decider) lift(base *mvcc.Record, marks []wire.KeyMark, b *batch) stamp.
 		lift = min(lift, marks[0].Version.Time-1)
 	}
 	return lift
+}
+
+// versionsAfter returns those of a result that changes its key, and of one that does not.
+//
+// The first lies above the stray results of a loss, and so above the writes from before that; see Buries. The second
+// must beat no write, and such writes are still taken if the loss was only a start from copies. So it stays below
+// them, but keeps clear of the strays' versions, which may have been counted up from the same base.
+func (d *Decider) versionsAfter(base *mvcc.Record, lift, lostAt stamp.Time) (changed, idle stamp.Version) {
+	const clearOfStrays = 1 << 20
+	changed, idle = mvcc.VersionAfter(base, max(lift, lostAt+1)), mvcc.VersionAfter(base, max(lift, d.Replica.LostAt()+1))
+	if idle.Less(changed) {
+		idle = idle.Plus(clearOfStrays + uint64(lostAt)%clearOfStrays)
+	}
+	return changed, idle
+}
+
+// Buries reports whether a key's record is a result that was lifted over a write for the sake of a loss, in any region.
+// It may never have read that write.
+func (d *Decider) Buries(r *mvcc.Record, write stamp.Version) bool {
+	return mvcc.Decided(r) && write.Time < r.Version.Time && slices.ContainsFunc(ProposalKeys[:], func(key []byte) bool {
+		return wire.ProposalHead(d.Replica.Highest(key).Value).LostAt+1 == r.Version.Time
+	})
 }
 
 // aboveToken is how far a date lies above its token's time, as a set's version does.

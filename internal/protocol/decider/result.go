@@ -20,8 +20,11 @@ func (c *cell) result() wire.KeyRecord {
 		return wire.KeyRecord{Key: c.key, Record: c.retimedRow()}
 	}
 	record := mvcc.Record{Version: c.version, Type: table.DecidedString + table.Type(s.Type), Value: s.Value, Expires: s.Deadline}
+	if !c.changed {
+		record.Version = c.idleVersion
+	}
 	if !s.Found {
-		record = mvcc.Record{Version: c.version, Type: table.DecidedString, Flags: mvcc.Dead}
+		record = mvcc.Record{Version: record.Version, Type: table.DecidedString, Flags: mvcc.Dead}
 	} else if c.row { // release 2ca5181a made such rows decided
 		mvcc.MakeHint(&record)
 	}

@@ -102,7 +102,22 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 			return
 		}
 	}
+	if s.current && s.isBuried(req) {
+		s.refuse(from, req.ID, wire.TooOld)
+		return
+	}
 	s.writeOrHold(from, req)
+}
+
+// isBuried reports whether a write would lose to a fill or a result that has not seen it, and need not have seen a higher one.
+// With a new ID it would not. A message can take no new one, and must lose to a later decision anyway.
+func (s *writes) isBuried(req *wire.Request) bool {
+	version, _ := s.backdated(s.env.Self, req)
+	if version.Time == 0 || req.Write.OfMessage {
+		return false
+	}
+	top, _ := s.store.FindInMemory(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
+	return !deletes(req) && mvcc.StepsOver(&top, version) || s.decisions.decider.Buries(&top, version)
 }
 
 // releaseReported lets go of the writes that a peer has since reported for, or that have waited too long.
