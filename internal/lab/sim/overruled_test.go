@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Stories of the writes that a result overrules, and of those that are asked for again.
@@ -423,4 +424,26 @@ func TestASetReplacesAHoldBeforeALaterMessageArrives(t *testing.T) {
 			return string(w.insist(home, gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Value) == "set"
 		})
 	})
+}
+
+func TestDecisionsThatDeleteOutlastADeleteAndAMessageThatCrossThem(t *testing.T) {
+	for name, gap := range map[string]stamp.Time{"together": 0, "apart": 2 * second} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				home, far := w.regions[0][0], w.regions[1][0]
+				w.runFor(100 * ms)
+				w.part(w.regions[0], w.regions[1], 400*ms)
+				w.insist(far, w.seatOp(gateway.Del, nil))
+				w.runFor(10 * ms)
+				message := w.stampAt(far)
+				w.runFor(10 * ms)
+				w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+				w.expectReply(home, w.seatDecision("GETDEL"), "held")
+				w.expectReply(home, w.seatDecision("GETDEL"), "")
+				w.runFor(gap)
+				w.attempt(far, asStep(blindWrites["a set"], message, 0))
+				w.expectSeat("")
+			})
+		})
+	}
 }

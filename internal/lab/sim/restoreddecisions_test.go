@@ -67,12 +67,33 @@ func TestStatusTellsOfAStartFromCopiesBeforeAnyDecision(t *testing.T) {
 	})
 }
 
+// forMovedDirectories runs a story with each way to stop machines and copy their files. Without a proof that those
+// are whole, the start counts as a loss that hides nothing.
+func forMovedDirectories(t *testing.T, story func(w *world, move func([]*machine))) {
+	for name, proved := range map[string]bool{"whole": true, "unproved": false} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+				story(w, func(machines []*machine) {
+					w.runFor(2 * second)
+					stopAll(machines)
+					markCopied(machines)
+					for _, m := range machines {
+						m.disk.whole = proved
+					}
+					startAll(machines)
+				})
+			})
+		})
+	}
+}
+
 func TestAPollAfterAStartFromCopiesLeavesAMessagesWrite(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+	forMovedDirectories(t, func(w *world, move func([]*machine)) {
 		m := w.machines[0]
 		w.insist(m, w.seatOp(gateway.Del, nil))
 		message := w.stampAt(m)
-		w.startFromCopies(w.machines)
+		move(w.machines)
+		w.resumeOnceReady()
 		for range 3 {
 			w.expectReply(m, w.seatDecision("GETDEL"), "")
 		}
@@ -83,21 +104,18 @@ func TestAPollAfterAStartFromCopiesLeavesAMessagesWrite(t *testing.T) {
 	})
 }
 
-// startFromCopies restarts some machines from moved directories, and resumes their decisions.
-func (w *world) startFromCopies(machines []*machine) {
-	w.runFor(second)
-	stopAll(machines)
-	markCopied(machines)
-	startAll(machines)
+func (w *world) resumeOnceReady() {
 	w.awaitReady()
+	w.runFor(second)
 	w.resumeDecisions()
 	w.runFor(second)
 }
 
 func TestAWriteThatADecisionHasMissedAfterAStartFromCopiesIsRefused(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+	forMovedDirectories(t, func(w *world, move func([]*machine)) {
 		retried := w.seatOp(gateway.Set, []byte("100"))
-		w.startFromCopies(w.machines)
+		move(w.machines)
+		w.resumeOnceReady()
 		w.expectReply(w.machines[0], w.seatDecision("INCR"), "1")
 		w.runFor(second)
 		for _, region := range w.regions {
@@ -109,12 +127,13 @@ func TestAWriteThatADecisionHasMissedAfterAStartFromCopiesIsRefused(t *testing.T
 
 // The heir's deciders read that home's release at different times, and only the later release tells of the start.
 func TestAHoldOutlastsADeleteThoughAnEarlierHomeHasStartedFromCopies(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+	forMovedDirectories(t, func(w *world, move func([]*machine)) {
 		earlier, heir := w.regions[0], w.regions[1]
 		w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: string(seat), Region: 1})
 		w.runFor(second)
 		w.expectReply(heir[0], w.seatDecision("GETDEL"), "")
-		w.startFromCopies(earlier)
+		move(earlier)
+		w.resumeOnceReady()
 		w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: "cart", Region: 1})
 		w.runFor(second)
 		w.part(earlier, heir, 3*second)
@@ -129,5 +148,27 @@ func TestAHoldOutlastsADeleteThoughAnEarlierHomeHasStartedFromCopies(t *testing.
 		w.runFor(3 * second)
 		w.expectReply(heir[0], w.seatDecision("SET", "again", "NX"), "")
 		w.expectSeat("held")
+	})
+}
+
+func TestAHoldOutlastsAnEarlierDeleteThatArrivesAfterAStartFromCopies(t *testing.T) {
+	forMovedDirectories(t, func(w *world, move func([]*machine)) {
+		home, far := w.regions[0], w.regions[1]
+		w.runFor(second)
+		mend := w.cutBetween(home, far)
+		w.insist(far[0], w.seatOp(gateway.Del, nil))
+		w.runFor(10 * ms)
+		w.expectReply(home[0], w.seatDecision("SET", "held", "NX"), "OK")
+		move(home)
+		mend()
+		w.awaitReady()
+		w.runFor(3 * second)
+		if home[0].node.Status().Scopes.HaltedAt == 0 {
+			w.failf("not halted")
+		}
+		w.expectSeat("held")
+		w.resumeDecisions()
+		w.runFor(second)
+		w.expectReply(home[0], w.seatDecision("SET", "again", "NX"), "")
 	})
 }

@@ -60,7 +60,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	}
 	c := &cell{key: bytes.Clone(key), past: found.Past, now: found.Now, marked: len(marks) > 0}
 	c.version, c.idleVersion = d.versionsAfter(&base, d.lift(&base, marks, b), lostAt)
-	if undone != nil && undone.Version.Time <= b.LostAt { // an earlier home's loss may be from after its release
+	if undone != nil && undone.Version.Time <= d.Replica.HiddenBelow() { // lostAt also counts losses that hide nothing
 		undone = nil
 	} else if undone != nil {
 		base, live = *undone, true
@@ -77,7 +77,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 		c.base.Flags, c.base.Type, c.base.History = base.Flags, base.Type, bytes.Clone(base.History)
 	}
 	if !c.state.Found {
-		c.dates.Source, c.dates.Created = stamp.Version{}, stamp.Version{}
+		c.dates.Source = stamp.Version{}
 	}
 	if d.retimeCell(c, &base, found.Retiming, b) || undone != nil {
 		c.changed = true

@@ -23,10 +23,11 @@ type crossing struct {
 	dueAt stamp.Time
 }
 
-// MayMend reports whether this region is a key's home, and needs no operator's word to decide it.
+// MayMend reports whether this region is a key's home, and needs no operator's word to mend it.
+// A halt that hides no value is no reason to wait, since a mend grants nothing.
 func (d *Decider) MayMend(key []byte) bool {
 	rule := d.Env.Scopes.HomeOf(key, d.Env.Map)
-	return rule.Region == d.home && !d.Halted() && !d.homes().Awaits(rule.Halt.At) && d.unreleased(&rule).At == 0
+	return rule.Region == d.home && !d.homes().Awaits(d.Replica.HiddenBelow()) && !d.homes().Awaits(rule.Halt.At) && d.unreleased(&rule).At == 0
 }
 
 // Crossed says that a key may need that. The replica repeats it until the key is mended.
@@ -73,7 +74,7 @@ func (d *Decider) judgeCrossing(key []byte) (ready, pending bool) {
 		return false, true
 	}
 	shown, t := &found.Record, found.Retiming
-	ready = found.Overruling != nil && found.Overruling.Version.Time > d.LostAt() ||
+	ready = found.Overruling != nil && found.Overruling.Version.Time > d.Replica.HiddenBelow() ||
 		t.MissedBy(shown) && mvcc.Live(shown, d.Replica.Clock()) && d.Replica.Arrived(&t.Past)
 	top := d.Replica.Highest(key)
 	return ready, t.MissedBy(&top) && mvcc.Live(&top, d.Replica.Clock())
@@ -87,7 +88,7 @@ func (d *Decider) mendCrossings(b *batch) {
 		if d.crossings[name].dueAt == 0 || b.bytes >= batchBytes || b.work >= batchWork || rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) {
 			continue
 		}
-		if title := d.titleTo(&rule, b); title.clear {
+		if title := d.titleInherited(&rule, b); title.clear && d.MayMend(key) {
 			d.cellOf(key, b, title.lostAt)
 		}
 	}
@@ -100,7 +101,7 @@ func (d *Decider) retimeCell(c *cell, base *mvcc.Record, t *mvcc.MissedRetiming,
 	}
 	c.past.Merge(&t.Past)
 	if c.state.Deadline, c.dates.Retimed = t.Expires, t.ID; t.Expires != 0 && t.Expires <= b.Time {
-		c.state, c.dates.Source, c.dates.Created = keycmd.State{}, stamp.Version{}, stamp.Version{}
+		c.state, c.dates.Source = keycmd.State{}, stamp.Version{}
 	}
 	return true
 }

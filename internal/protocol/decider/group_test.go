@@ -74,6 +74,8 @@ func (m *member) hear(peer *member) {
 	}
 }
 
+func (m *member) HiddenBelow() stamp.Time { return 0 }
+
 func (m *member) RestoredAt() stamp.Time { return 0 }
 
 func (m *member) LostIn(stamp.Region) stamp.Time { return 0 }

@@ -118,10 +118,15 @@ func afterLoss(last *wire.Succession, lostAt stamp.Time) wire.Proposal {
 }
 
 func (d *Decider) titleTo(rule *topology.Home, b *batch) title {
-	switch homes := d.homes(); {
-	case d.Halted():
+	if d.Halted() {
 		return title{halted: true, awaits: d.home}
-	case homes.Awaits(rule.Halt.At):
+	}
+	return d.titleInherited(rule, b)
+}
+
+// titleInherited leaves out this region's own halt.
+func (d *Decider) titleInherited(rule *topology.Home, b *batch) title {
+	if d.homes().Awaits(rule.Halt.At) {
 		return title{halted: true, awaits: rule.Halt.Region}
 	}
 	t := title{clear: true, lostAt: b.LostAt, firstID: max(rule.FirstID, rule.Halt.At)}

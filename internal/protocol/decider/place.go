@@ -33,11 +33,11 @@ func (d *Decider) lift(base *mvcc.Record, marks []wire.KeyMark, b *batch) stamp.
 // versionsAfter returns those of a result that changes its key, and of one that does not.
 //
 // The first lies above the stray results of a loss, and so above the writes from before that; see Buries. The second
-// must beat no write, and such writes are still taken if the loss was only a start from copies. So it stays below
+// must beat no write, and such writes are still taken if the loss hides nothing. So it stays below
 // them, but keeps clear of the strays' versions, which may have been counted up from the same base.
 func (d *Decider) versionsAfter(base *mvcc.Record, lift, lostAt stamp.Time) (changed, idle stamp.Version) {
 	const clearOfStrays = 1 << 20
-	changed, idle = mvcc.VersionAfter(base, max(lift, lostAt+1)), mvcc.VersionAfter(base, max(lift, d.Replica.LostAt()+1))
+	changed, idle = mvcc.VersionAfter(base, max(lift, lostAt+1)), mvcc.VersionAfter(base, max(lift, d.Replica.HiddenBelow()+1))
 	if idle.Less(changed) {
 		idle = idle.Plus(clearOfStrays + uint64(lostAt)%clearOfStrays)
 	}
@@ -73,9 +73,7 @@ func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
 	if !d.Commands.KeptTTL() || next.Deadline != cell.state.Deadline {
 		cell.dates.Source = stamp.Version{}
 	}
-	if !next.Found {
-		cell.dates.Created = stamp.Version{}
-	} else if !cell.state.Found {
+	if !next.Found || !cell.state.Found {
 		cell.dates.Created = stamp.Version{Time: min(c.date(b).Time, d.Env.Now)}
 	}
 	if date := c.date(b); last.Less(date) {

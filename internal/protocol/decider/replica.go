@@ -37,6 +37,8 @@ type Replica interface {
 	SettledThrough() stamp.Time
 	// LostAt returns when the shard last lost writes that may have been this region's decisions, or zero.
 	LostAt() stamp.Time
+	// HiddenBelow returns the time before which losses hide the shard's values, or may yet be withdrawn. It is zero if none does.
+	HiddenBelow() stamp.Time
 	// RestoredAt returns when its group last started from what may be backups, or zero. Those lack
 	// only the latest batches, so the shard goes on from them as it does after a crash.
 	RestoredAt() stamp.Time

@@ -117,7 +117,7 @@ func (s *decisions) tendCrossing(result *mvcc.Entry, wait *mvcc.Wait, mended boo
 	}
 	had, heard, patience := s.settled, s.settled, mendWithin
 	switch {
-	case s.decider.MayMend(key) && result.Version.Time > s.decider.LostAt():
+	case s.decider.MayMend(key) && result.Version.Time > s.HiddenBelow():
 		patience = keepMending + stamp.Time(s.crossings.Len())*mendEach
 		s.decider.Crossed(key)
 	case home != s.home && s.env.Map.Live(home):

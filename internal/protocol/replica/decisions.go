@@ -159,8 +159,13 @@ func (s *decisions) SettledThrough() stamp.Time {
 }
 
 // LostAt counts another region's loss if that hides values here, or is about to.
-func (s *decisions) LostAt() stamp.Time {
-	at := max(s.gate.Loss(s.home).At, s.bar)
+func (s *decisions) LostAt() stamp.Time { return max(s.gate.Loss(s.home).At, s.HiddenBelow()) }
+
+func (s *decisions) HiddenBelow() stamp.Time {
+	at := s.bar
+	if s.gate.Doubts.Provisional {
+		at = max(at, s.gate.Loss(s.home).At)
+	}
 	for r := range topology.RegionsIn(s.gate.Lossy()) {
 		at = max(at, s.gate.Loss(r).Hides)
 	}

@@ -12,7 +12,7 @@ import (
 // again, above the write; see package decider. Until that arrives, a replica that has both shows the result.
 
 // Overrules reports whether a result is to stay, although a record has the higher version. That is so for
-// a message's write from before its date, and a delete that was logged before its value was created. Both fit in
+// a message's write from before its date, and a delete that was logged before its value was created or deleted. Both fit in
 // ahead of the result. So does a fill, unless it follows another write.
 func Overrules(result, r *Record) bool {
 	if Decided(r) || !Outdates(result, r.Version) {

@@ -12,7 +12,8 @@ type Dates struct {
 	Made, Retimed stamp.Version
 	// Source is the version of the ordinary value whose deadline the result still has, or zero.
 	Source stamp.Version
-	// Created is when a decision last gave the key a value where it had none, if it has had one ever since. It leads no clock.
+	// Created is when a decision last gave the key a value where it had none, or deleted it. No delete from
+	// before then makes a difference. It leads no clock.
 	Created stamp.Version
 	// Sent is when the latest of the calls that changed it was sent, if that was long before it was made, and otherwise zero.
 	Sent stamp.Version
