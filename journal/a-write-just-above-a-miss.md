@@ -8,8 +8,8 @@
 
 **Fix.** A write in that span is the fill's rival, whether or not the miss had its dot. And a replica that already holds such a write logs the fill as lost, so that the write stays.
 
-**What is left.** If the fill is logged first, the key is a miss until it is next written or filled. The fill's version is fixed by then, and the write's is its client's.
+**What is left.** If the fill is logged first, its version is fixed, and the write's is its client's. So a replica that has the fill now refuses the write with `BADID`, and the client takes a new ID; `TestAWriteThatAFillHasSteppedOverIsRefused` shows that. If the two cross, neither replica can know, and the key is a miss until it is next written or filled. `TestAWriteOutlivesAFillThatHasSteppedOverItsIDInAnotherRegion` is expected to fail.
 
 **Tests.** `TestAFillHidesNoWriteJustAboveItsMiss` and `TestAFillLosesToAWriteWhoseIDAllButEqualsTheDeletes`.
 
-**Cost.** None in format.
+**Cost.** None in format. The refusal takes a lookup for each write.

@@ -60,7 +60,7 @@ Six first tries were wrong:
 - A decision that the network had delayed ran over later decisions. [That is fixed](late-and-early-writes-beside-decisions.md).
 - A delete whose ID leads the clock is not overruled, and erases a later hold. Overruling it was built. But the mend then lay above the holder's own later writes, and an independent model lost 8 of 50 releases and all 50 messages that way. That is worse, so it was taken out. [It now waits](late-and-early-writes-beside-decisions.md).
 - A home that restarts while it mends a backlog can forget some of it, since its notes come only from its logs. An independent model lost about half of 20,000 holds that way on nodes of 64 MiB, and none with 256 MiB. [That is fixed](crossings-that-were-forgotten.md).
-- A reader may briefly see an atomic write's delete before the result that overrules it.
+- A reader may briefly see an atomic write's delete before the result that overrules it. [That is fixed](five-ways-to-lose-a-decision.md#a-holders-read-beside-an-atomic-delete).
 
 ## Cost
 

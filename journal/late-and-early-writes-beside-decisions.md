@@ -14,7 +14,7 @@ So the delete waits. Outside its key's home, a replica logs it only once its clo
 
 An independent model then showed that a message's stamp can lead too, if its sender has read a fast client's write. Its delete now waits in the same way.
 
-**What is left.** A hold that is granted within 4 ms of the acknowledgement can still be erased. Waiting for the last heartbeat too would delay ordinary deletes, whenever a replica's clock is a little behind their node's. `TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold` is expected to fail.
+**What is left.** A hold that was granted within 4 ms of the acknowledgement could still be erased. [The node now waits for that](five-ways-to-lose-a-decision.md#a-delete-that-led-the-clock-by-under-4-ms).
 
 ## A decision that the network delayed
 
@@ -26,7 +26,7 @@ An overload keeps calls roughly in the order of their sending, and a delayed one
 
 **Tests.** `TestADecisionThatTheNetworkDelayedLeavesALaterOne` and `TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain`.
 
-**What is left.** A client that gives up within 100 ms is not protected, and nor is a resend that is itself delayed. [The last copy can always be late](blind-writes-against-decisions.md#what-no-fix-can-do).
+**What is left.** A client that gives up within 100 ms is [protected only in part](five-ways-to-lose-a-decision.md#a-decision-that-was-given-up-at-once), and a resend that is itself delayed not at all. [The last copy can always be late](blind-writes-against-decisions.md#what-no-fix-can-do).
 
 ## A write below an overruled message
 

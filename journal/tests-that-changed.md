@@ -614,6 +614,10 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | `TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions` | The export that only warns gives `--allow-torn`. A third, with no flag, must have every key and fail. No second model has read this. | Stricter. The default has changed. |
 | `export_is_no_snapshot.py` | It rewrites its keys twice. It is still expected to fail. | Once is now close to the room that a freeze has, and it must show the bug in every run. |
 | `TestARestoreNamesARowThatAnIncrementHasEqualled`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf` | The first was an expected failure, and is an ordinary test. The second demands that a `SET NX` which equals its row is named. The lists of commands in `room_test.go` and `test/access` have `WP.COPIED`. No second model has read this. | Stricter. The second had demanded the bug. |
+| `TestAWriteThatAFillHasSteppedOverEndsThatFill`, and the expected failure beside it | The write is made in another region, behind a cut. No second model has read this or the next three. | A replica that has the fill now refuses it, which a new story demands. |
+| The oracle: a far write that commits after its ID has lapsed | That one refusal is allowed, if the call took an ID's whole life. A final delete must then succeed in its key's region. | [A false alarm](three-leads-that-were-no-bugs.md). **It allows more than before.** |
+| Four expected failures of decisions | They are ordinary tests. That of a crossed `EXPIRE` has six ways to disturb the home, and demands the exact deadline. | [Their bugs are fixed](five-ways-to-lose-a-decision.md). |
+| The mutants `runGivenUp`, `noHalt`, `noCrossings` and `forgetCrossings` | They name today's code. | The last two had matched nothing. |
 | `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn` | Its two cases with a length are expected failures. No second model has read this. | They had demanded the bug. |
 | `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s before it sends its calls. Its assertions are the same. | Its set-up [needed a fast machine](a-slow-readers-decisions.md#on-a-slow-machine). Without its fix 287 calls or more are refused, where 194 were. |
 | `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` | It is an ordinary test. | Its bug is fixed. |

@@ -39,7 +39,7 @@ Three bytes in a message's write, which also takes the slower way through the me
 ## What is left
 
 - Readers saw the message's write until the new result arrived, and the note was only in the home's memory. [A later change](blind-writes-against-decisions.md) mended both.
-- After a long cut, the backlog may leave out a change of TTL that the result has already replaced in its own region.
+- After a long cut, the backlog may leave out a change of TTL that the result has already replaced in its own region. [That is fixed](five-ways-to-lose-a-decision.md#a-change-of-ttl-that-the-home-forgot).
 - An ordinary write from before the message's stamp that reaches the home after the mending loses, as it does to the message.
 
 ## Tests
