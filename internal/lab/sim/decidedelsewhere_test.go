@@ -128,6 +128,29 @@ func TestAWatchOfAKeyThatSomeReplicasEvictedHoldsByItsSecondTry(t *testing.T) {
 	}
 }
 
+func TestAWatchThatFoundNoValueGuardsNoTransactionOnOneThatItsReplicaEvicted(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.changeHomes(topology.HomeChange{Do: topology.SetHome, Region: 1})
+		w.overfillFirstRegion()
+		m, misses := w.machines[0], 0
+		for i := range 10 {
+			keys := numberedKey(i * largeValues / 10)
+			if read := w.watchKey(m, keys); !read.Results[0].Found {
+				misses++
+				if w.exec(m, read) {
+					w.failf("unguarded: a transaction ran on the old value of %s", keys[0])
+				}
+				op, read := plainDecision("APPEND", "x"), w.watchKey(m, keys)
+				op.Keys, op.Watch, op.Token = keys, read.Watched(0), read.Token
+				w.expectReply(m, op, "1")
+			}
+		}
+		if misses == 0 {
+			w.failf("no watcher's key was evicted")
+		}
+	})
+}
+
 // A replica serves a moment before it has settled anything.
 func TestAWatchOfANewKeyHoldsInANewCluster(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {

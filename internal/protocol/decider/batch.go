@@ -144,8 +144,9 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 
 // run adds a call to the batch, unless there is no room for its result.
 func (d *Decider) run(c *call, cell *cell, b *batch) {
+	holds := c.Watch == nil || d.holds(c.Watch, cell, b)
 	next, changed := cell.state, false
-	if c.reply = c.reply[:0]; c.Watch == nil || d.holds(c.Watch, cell, b) {
+	if c.reply = c.reply[:0]; holds {
 		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
 		b.work += d.Commands.Work() + d.Commands.Preparing()
 		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way

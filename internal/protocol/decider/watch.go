@@ -2,6 +2,7 @@ package decider
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -27,6 +28,9 @@ func (d *Decider) holds(w *wire.Watch, c *cell, b *batch) bool {
 	switch {
 	case mvcc.Blank(base.Version): // a value may have come and gone, if its tombstone can have been purged since
 		same = !d.Replica.Forgot() || settled >= b.Since-d.Env.Tuning.Grace
+	case w.Evicted && !w.Version.Less(base.Version) && !mvcc.Decided(base) && c.state.Found:
+		// The watcher would never find it, so it is evicted everywhere.
+		c.state, c.dates.Source, c.row, c.unsure = keycmd.State{}, stamp.Version{}, false, true
 	case w.Evicted && !w.Version.Less(base.Version):
 		same = !mvcc.Decided(base) || !c.state.Found && base.Expires < settled
 	case c.state.Found:
