@@ -3,9 +3,13 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/valkey-io/valkey-go"
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 )
 
@@ -56,6 +60,39 @@ func TestASourceThatRestartedAfterItsWalkReportsNoMiss(t *testing.T) {
 		s.start(t)
 		hosttest.Eventually(t, "a miss is doubted", func() bool { return errors.Is(w.primaryOf("b").vouch(t.Context()), errReplaced) })
 		hosttest.Eventually(t, "a second walk is refused", func() bool { return errors.Is(w.each(t.Context(), visitNothing), errReplaced) })
+		return nil
+	})
+}
+
+func TestAComparisonTakesNoMissFromASourceThatRestarted(t *testing.T) {
+	t.Parallel()
+	s, cluster := startSource(t), devtest.Start(t, devtest.Options{Shards: 1, NoRace: true})
+	conn, err := valkey.NewClient(valkey.ClientOption{InitAddress: []string{cluster.Node("us-east-1").Addr}, ForceSingleClient: true, DisableCache: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	id, err := conn.Do(t.Context(), conn.B().ClusterMyid().Build()).ToString()
+	ours := &region{opts: Region{Options: client.Options{Addrs: []string{cluster.Node("us-east-1").Addr}}}}
+	if _, scanErr := fmt.Sscanf(id, "%8x", &ours.opts.Cluster); err != nil || scanErr != nil {
+		t.Fatal(err, scanErr)
+	}
+	defer ours.hangUp()
+	_ = afterAWalk(t, s.url, func(w *walk) error {
+		look := func() error { return (&migration{source: w}).look(t.Context(), ours, []*pair{{key: "b"}}) }
+		if err := look(); err != nil {
+			t.Errorf("before the restart, a miss gave %v", err)
+		}
+		_ = s.process.Process.Kill() // it is running
+		_ = s.process.Wait()         // it reports the signal
+		s.start(t)
+		hosttest.Eventually(t, "the comparison fails", func() bool {
+			err := look() // any other error is that of a dead connection
+			if err == nil {
+				t.Fatal("the miss was believed")
+			}
+			return errors.Is(err, errReplaced)
+		})
 		return nil
 	})
 }
