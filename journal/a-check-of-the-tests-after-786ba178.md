@@ -56,6 +56,8 @@ These are all from runs. Where a commit could not be reverted, or its test would
 | That commit's two other parts\*: the refusal of a read whose values may have been freed, and a full node that gives a freeze up | Eight tests of freezes and exports. |
 | d01d5ced\*, which doubts the miss of a source that has restarted | Sixteen tests of migrations, with the only call of `vouch` removed. Its test calls `vouch` itself, and does fail if that is emptied. |
 
+The last two have since got tests, which fail without those lines: `freeze_test.go` in `replica`, and `TestAComparisonTakesNoMissFromASourceThatRestarted`.
+
 A test fails for each of the rest.
 
 | kind | commits |
