@@ -31,6 +31,8 @@ type deciding struct {
 	eager bool
 	// homes has, for each key, a bit for each region to which an operator has moved its home.
 	homes map[string]uint8
+	// dropped has a bit for each shard that has given up its values after an accepted loss.
+	dropped uint
 }
 
 // caller makes one call after another.
@@ -341,6 +343,7 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 
 // isLate reports whether a call's ID is over 100 ms old, and it would undo a change of one of its keys since.
 // Only a write with an ID of its client's can be that. Only a decision's result can be a blind write's reason.
+// It is another decision's only if its call was sent 100 ms later, which the call's own result never was.
 func (w *world) isLate(op *gateway.Op, command []byte) bool {
 	if op.ID.Time == 0 || op.FixedVersion || op.ID.Time >= w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat {
 		return false
@@ -349,7 +352,7 @@ func (w *world) isLate(op *gateway.Op, command []byte) bool {
 	undone := func(ch change) bool { return version.Less(ch.dated) }
 	if op.Kind == gateway.Decide {
 		undone = func(ch change) bool {
-			return keycmd.Writes(command) && (version.Less(ch.written) || version.Less(ch.dated) || version.Less(ch.retimed))
+			return keycmd.Writes(command) && (version.Less(ch.written) || op.ID.Time+nodeview.ReadWait < ch.sent)
 		}
 	}
 	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return slices.ContainsFunc(w.custody.changes[string(key)], undone) })
