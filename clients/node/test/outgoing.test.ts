@@ -118,19 +118,26 @@ test("a stream that is broken off in HTTP/1.0 does not end on a socket that cann
   await once((caller.end(), socket), "close");
 });
 
-for (const [again, tookMs, keeps] of [[false, 70_000, false], [true, 100, false], [true, 70_000, true]] as const) {
-  test(`a callee's reply after ${tookMs} ms ${keeps ? "keeps" : "replaces"} a fallback that has ${again ? "" : "not "}come again`, async (t) => {
-    const fallback = "db-0000000000000001";
-    const session = Session.import(fallback);
-    let now = performance.now();
-    t.mock.method(performance, "now", () => now);
-    const callee = await serve(t, (request, response) => {
-      if (again) session.merge(fallback);
-      now += tookMs;
-      response.writeHead(200, { [HEADER]: "new", "waypoint-sender": request.headers["waypoint-sender"]! }).end();
+const callers: Record<string, (url: string, headers: Record<string, string>) => Promise<unknown>> = {
+  fetch: (url, headers) => fetch(url, { headers }),
+  "node:http": (url, headers) => once(send(url, { headers }).end(), "response").then(([response]) => (response as IncomingMessage).resume()),
+};
+
+// The reply's time also does for a fallback that came up to 5 s after the request left, and for no later one.
+for (const [name, call] of Object.entries(callers)) {
+  for (const [again, tookMs, keeps] of [[false, 70_000, false], [true, 100, false], [true, 5001, true], [true, 70_000, true]] as const) {
+    test(`a reply to ${name} after ${tookMs} ms ${keeps ? "keeps" : "replaces"} a fallback that has ${again ? "" : "not "}come again`, async (t) => {
+      const fallback = "db-0000000000000001";
+      const session = Session.import(fallback);
+      let now = performance.now();
+      t.mock.method(performance, "now", () => now);
+      const callee = await serve(t, (request, response) => {
+        if (again) session.merge(fallback);
+        now += tookMs;
+        response.writeHead(200, { [HEADER]: "new", "waypoint-sender": request.headers["waypoint-sender"]! }).end();
+      });
+      await call(callee, requestHeaders(session));
+      assert.equal(session.export(), keeps ? fallback : "new");
     });
-    const [response] = await once(send(callee, { headers: requestHeaders(session) }).end(), "response");
-    (response as IncomingMessage).resume();
-    assert.equal(session.export(), keeps ? fallback : "new");
-  });
+  }
 }
