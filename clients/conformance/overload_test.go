@@ -24,25 +24,36 @@ func turnedAwayTwice(s *stage) {
 	s.want("ok", cache, s.set("k", "v"))
 	refusals.Store(1)
 	s.want("v", cache, s.get("k"))
-	const reads, plenty, leastSilence = 40, 1000, 2 * time.Millisecond
+	const reads, most, rounds, stalls, plenty, leastSilence = 40, 100, 4, 4, 1 << 20, 2 * time.Millisecond
 	refusals.Store(plenty)
-	var retried, total int
-	var sent, excused []int
-	for i := range reads {
-		key, began := strconv.Itoa(i), time.Now()
-		s.want("!TURNEDAWAY", cache, s.get(key))
-		silences, tried := int(time.Since(began)/leastSilence), count("WP.GET", key)
-		retried, total, sent = retried+tried.onOneConnection, total+tried.onAll, append(sent, tried.onAll)
-		excused = append(excused, min(max(tried.onAll-3, 0), silences))
+	// send returns how often so many reads were sent, and how many of the copies a few stalls can explain.
+	send := func(round int) (sent tries, explained int) {
+		var excused []int
+		for i := range reads {
+			key, began := strconv.Itoa(round*reads+i), time.Now()
+			s.want("!TURNEDAWAY", cache, s.get(key))
+			silences, tried := int(time.Since(began)/leastSilence), count("WP.GET", key)
+			sent = tries{sent.onOneConnection + tried.onOneConnection, sent.onAll + tried.onAll}
+			excused = append(excused, min(max(tried.onAll-3, 0), silences))
+		}
+		// One stall can add many copies to the read that it hits, but each takes a silence of its own.
+		slices.Sort(excused)
+		for _, copies := range excused[reads-stalls:] {
+			explained += copies
+		}
+		return sent, explained
 	}
-	// One stall can add many copies to the read that it hits, but each takes a silence of its own.
-	const stalls = 4
-	slices.Sort(excused)
-	for _, copies := range excused[reads-stalls:] {
-		total -= copies
+	var totals []int
+	for round := range rounds {
+		sent, explained := send(round)
+		if round == 0 && max(sent.onOneConnection, sent.onAll-explained) > most {
+			s.Errorf("%d reads were sent %+v times, want twice each", reads, sent)
+		}
+		totals = append(totals, sent.onAll)
 	}
-	if max(retried, total) > reads*5/2 {
-		s.Errorf("the reads were sent %v times, want twice each", sent)
+	// Stalls do not flood every round with copies, so one round must need no excuse.
+	if slices.Min(totals) > most {
+		s.Errorf("rounds of %d reads were sent %v times, want twice each", reads, totals)
 	}
 }
 
