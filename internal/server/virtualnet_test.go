@@ -29,8 +29,9 @@ const nearDelay, farDelay = 100 * time.Microsecond, 32 * time.Millisecond
 // clock. Work takes no time there, so a call's time is what it waited for.
 type virtualCluster struct {
 	t *testing.T
-	// servers has one for the first Host of each region.
+	// servers has the server of each region's first Host, and all has every Host's, by its address.
 	servers [2]*Server
+	all     map[string]*Server
 	// cut makes the bytes between the regions vanish, for good.
 	cut       atomic.Bool
 	listeners map[string]*pipeListener
@@ -38,7 +39,7 @@ type virtualCluster struct {
 
 // startVirtual returns once every Host serves. Call it in a bubble.
 func startVirtual(t *testing.T) *virtualCluster {
-	c := &virtualCluster{t: t, listeners: map[string]*pipeListener{}}
+	c := &virtualCluster{t: t, all: map[string]*Server{}, listeners: map[string]*pipeListener{}}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
 	cluster := &topology.Map{Cluster: rand.Uint32() | 1, Shards: 12}
 	for r := range stamp.Region(len(c.servers)) {
@@ -54,12 +55,12 @@ func startVirtual(t *testing.T) *virtualCluster {
 	var hosts []*host.Host
 	for r := range c.servers {
 		for _, n := range cluster.Regions[r].Nodes {
-			hosts = append(hosts, c.run(n, cluster))
+			h, s := c.run(n, cluster), New(Config{MaxClients: 100, Log: slog.New(slog.DiscardHandler)})
+			s.Attach(h, observe.New(observe.Source{Status: h.Status, Map: h.Map, Links: h.Links}))
+			t.Cleanup(func() { s.Close(0) })
+			hosts, c.all[n.Addr] = append(hosts, h), s
 		}
-		s, h := New(Config{MaxClients: 100, Log: slog.New(slog.DiscardHandler)}), hosts[r*topology.Replicas]
-		s.Attach(h, observe.New(observe.Source{Status: h.Status, Map: h.Map, Links: h.Links}))
-		t.Cleanup(func() { s.Close(0) })
-		c.servers[r] = s
+		c.servers[r] = c.all[cluster.Regions[r].Nodes[0].Addr]
 	}
 	for _, h := range hosts {
 		hosttest.Eventually(t, "every node serves", func() bool { return h.Status().Ready })
