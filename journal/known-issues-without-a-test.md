@@ -19,7 +19,7 @@ A model compared each sentence of the README's known issues with the tests that 
 | Second reads that are refused while a region returns in parts | One random schedule on real processes showed it, and was not reduced to a story. |
 | 400 for a browser's 150 overlapping writes, a codec that a later interceptor forces, first streams through a proxy that drops trailers, and entry points that take any token | These are by design, and ordinary tests demand the first three. |
 | Fault tests on few cores, and rare schedules | They fail by chance, and a seed replays only at its commit. |
-| A backup that is copied over a killed node's files, a kill on a file system that proves nothing, and a message against a writer with a slow clock | Not written. |
+| A backup that is copied over a killed node's files | Not written. |
 | A Django constant that has just expired in a cut, and the wait under Granian | Ordinary tests demand both waits. |
-| redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that ioredis leaves behind | The races show by chance, and CI has one version. The last two are not written. |
+| redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that valkey-glide leaves behind | The races show by chance, and CI has no valkey-glide. `address_remap` is not written. |
 | Wall clocks that are all fast | An ordinary test demands the early end, which no node can avoid. |

@@ -67,4 +67,4 @@ So the simulator's oracle must allow that request. It now does so only for a cal
 
 ## A message's decision and a recovery
 
-A recovery that drops a shard's older values goes by their dates, and a message's decision has the date of its stamp. So one that was stamped before the loss is dropped, as that message's `SET` would be. `TestALossHidesAResultByItsDate` has the rule. The shard's decisions halt then, so no hold is granted again without the operator's word. This was settled by reading, and no story shows it.
+A recovery that drops a shard's older values goes by their dates, and a message's decision has the date of its stamp. So one that was stamped before the loss is dropped, as that message's `SET` would be. `TestALossHidesAResultByItsDate` has the rule. The shard's decisions halt then, so no hold is granted again without the operator's word. `TestARecoveryKeepsTheLaterDecisionOfAnEarlierMessage` is expected to fail. A group of another region loses its disks behind a cut, and the home grants a hold 10 s later. After the healing a message's hold is gone, and an ordinary one stays.

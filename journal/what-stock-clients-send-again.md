@@ -64,6 +64,6 @@ A lone command that repeats a refused one may still be a pipeline's only command
 - redis-py with no name, or older than 5.0, gets `CLUSTERDOWN` and `MASTERDOWN`, and then counts twice on other nodes, as it does with Redis. It sends what ioredis with no name does. That must not get `TRYAGAIN` or `ASK` for a write, since it [resends those after its caller has given up](errors-that-clients-resend.md). And `TIMEOUT` would leave both on the node. `TestPipelinesOfRedisPyWithNoNameCountOnce` is expected to fail.
 - A write that reaches the node only after the refusal of the read ahead of it has left looks just like the client's next call.
 - Any of these clients may resend what a broken connection left unanswered.
-- In cluster mode, ioredis and valkey-glide may read the slots between `WATCH` and `EXEC`, and send the transaction to another node. That node sees a transaction with no `WATCH`, so it commits over a rival's write. An independent model saw 7 such in 2,135 with cuts, and none in plain mode.
+- In cluster mode, ioredis and valkey-glide may read the slots between `WATCH` and `EXEC`, and send the transaction to another node. That node sees a transaction with no `WATCH`, so it commits over a rival's write. An independent model saw 7 such in 2,135 with cuts, and none in plain mode. `TestIORedisKeepsItsWatchWhenItLeavesANode` is expected to fail.
 
 **Tests.** `TestRedisPyPipelinesLeaveANodeAndCountOnce` on real processes, where the asyncio client's cut fails without `ASK`. `TestACutOffNodeInvitesNoResendOfWhatHasRun`, `TestNoWriteOvertakesARefusedReadOfAnyLibrary`, `TestNoWriteRunsBehindARefusedCallWithAToken` and `TestAPipelineIsAnsweredToItsEndBeforeLostClosesItsConnection`.

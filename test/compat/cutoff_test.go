@@ -105,6 +105,12 @@ func rueidisRounds(t *testing.T, addr string) func() bool {
 
 // scriptRounds runs a program that answers each line of input with "ok" or an error.
 func scriptRounds(t *testing.T, program string, args ...string) func() bool {
+	ask := converse(t, program, args...)
+	return func() bool { return ask("") == "ok" }
+}
+
+// converse runs a program that answers each line of input with one of its own. Once it has ended, the answer is empty.
+func converse(t *testing.T, program string, args ...string) (ask func(line string) string) {
 	cmd := exec.CommandContext(t.Context(), devtest.Program(t, program), args...)
 	cmd.Stderr = t.Output()
 	in, inErr := cmd.StdinPipe()
@@ -114,8 +120,10 @@ func scriptRounds(t *testing.T, program string, args ...string) func() bool {
 	}
 	t.Cleanup(func() { _ = cmd.Wait() }) // it is killed as the test ends
 	lines := bufio.NewScanner(out)
-	return func() bool {
-		_, err := fmt.Fprintln(in)
-		return err == nil && lines.Scan() && lines.Text() == "ok"
+	return func(line string) string {
+		if _, err := fmt.Fprintln(in, line); err != nil || !lines.Scan() {
+			return ""
+		}
+		return lines.Text()
 	}
 }

@@ -3,10 +3,12 @@
 package compat
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -58,6 +60,30 @@ func TestIORedisUndoesNoLaterWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This is expected to fail, for a known issue; see journal/what-stock-clients-send-again.md.
+func TestIORedisKeepsItsWatchWhenItLeavesANode(t *testing.T) {
+	const committed, aborted = `[[null,"OK"]]`, "null"
+	cluster := devtest.Start(t, devtest.Options{NoRace: true})
+	ask := converse(t, "node", "clients/dist/watch.js", cluster.Node("us-east-1").Addr, "seat")
+	var watched, outcome string
+	testutil.Eventually(t, "the key is watched", func() bool {
+		watched = ask("watch")
+		return strings.HasPrefix(watched, "at ")
+	})
+	nodes := cluster.File().Nodes
+	at := slices.IndexFunc(nodes, func(n clusterfile.Node) bool { return "at "+n.Addr == watched })
+	rival := resptest.Dial(t, nodes[(at+1)%len(nodes)].Addr)
+	testutil.Eventually(t, "a rival writes it", func() bool { return rival.Do("SET", "seat", "bob").Err() == nil })
+	cluster.Fault("cut " + nodes[at].Name)
+	testutil.Eventually(t, "another node answers the transaction", func() bool {
+		if ask("refresh") != watched {
+			outcome = ask("exec")
+		}
+		return outcome == committed || outcome == aborted
+	})
+	testutil.ExpectFailure(t, outcome == committed, "that node sees a transaction with no WATCH")
 }
 
 // By default, it gives up for good after a timeout.

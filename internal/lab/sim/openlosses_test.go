@@ -23,6 +23,28 @@ func TestAThirdReplicaThatIsKilledJustAfterAWriteSavesTheValuesOfARestoredPair(t
 	})
 }
 
+// The journals have every write, but cannot prove that. Another group holds a write that depends on their last moment.
+func TestAKillOnAFileSystemThatProvesNothingDropsNoValue(t *testing.T) {
+	story := func(proved bool) func(*world) {
+		return func(w *world) {
+			other, killed := w.machines[0], w.machines[3:]
+			wrote := w.setSoon(killed[0], doomedKey)
+			w.runFor(2 * second)
+			w.set(other, sparedKey, w.set(killed[0], doomedKey+2, newSession()))
+			stopAll(killed)
+			for _, m := range killed {
+				m.disk.whole = proved
+			}
+			startAll(killed)
+			w.expectEverywhere(wrote)
+		}
+	}
+	t.Run("with proof", func(t *testing.T) { direct(t, Disaster, []int{6}, twoShards, story(true)) })
+	t.Run("without", func(t *testing.T) {
+		expectFailure(t, "a kill passes for a loss of power", "got w[-1], not w", Disaster, []int{6}, twoShards, story(false))
+	})
+}
+
 // The backups are of the moment at which the third replica lost touch. It runs on, and knows of nothing later.
 func TestALostHistoryIsRefusedBesideAPartnerThatKeptRunning(t *testing.T) {
 	adjust := func(p *plan) { twoShards(p); syncingAlways(p) }
