@@ -622,3 +622,41 @@ The same model read the changes that others made to existing tests, up to 786ba1
 | `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s before it sends its calls. Its assertions are the same. | Its set-up [needed a fast machine](a-slow-readers-decisions.md#on-a-slow-machine). Without its fix 287 calls or more are refused, where 194 were. |
 | `test_retry_believes_no_hold_that_its_task_releases_after_sending_it` | It is an ordinary test. | Its bug is fixed. |
 | `test_stream_that_is_broken_off_has_no_orderly_end_in_http_1_0` | Two more cases. | Stricter. |
+
+## A check of e1b3136e to 92192ddb
+
+A model that had written none of these changes read them all.
+
+| change | verdict |
+| --- | --- |
+| `test_unseen_logout_on_a_slow_clock_outlasts_a_long_session` | **It was deleted by mistake**, with the tests of a fix that was taken out. Its bug still shows, and it is back. |
+| `test_callables_result_is_stored_after_a_counter_has_ended` | It is expected to fail again, since its fix was taken out. It has a known issue. `test_increment_brings_back_no_callables_result_that_was_deleted` came and went with that fix. |
+| `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn` | As strict. Every case still checks its body, and each expected failure must show its mark. |
+| `test/faults/large_test.go` | It has not changed since e1b3136e. By reading, it is stricter than at 2ca5181a. |
+| The sentence on migrations in `guarantees.md` | Its exception for "a plain string" could be read to cover a counter, which 2ca5181a promised to compare. By reading, the code excepts no decided value. The sentence names counters and collections again. No test has the warning for an evicted string. |
+
+## Put back after 92192ddb
+
+The same model made these changes, and no other has checked them. Each flaw passes the check as it was, or that check did not exist.
+
+| check | now | the flaw that fails it |
+| --- | --- | --- |
+| The oracle's `isLate` | A decision excuses another's resend only if it was sent 100 ms later. Before, any later one did, even the call's own. 1,167 outages pass. | Any decision since the ID is a reason to ask again: 5 of 367 outages fail. |
+| `mayLoseUnnoticed` | An accepted loss excuses a shard only once that has dropped its values and said so, and only after a region was lost. 151 such retirements pass. With no excuse six fail, for a loss that `guarantees.md` describes. | A shard drops its values, and its status does not say so: 3 of 151 fail. |
+| `outgoing.test.ts` | A fallback must be kept after a call of 5,001 ms, where only 70 s was tried. `fetch` is tried again. | It is kept only after 45 s, which is more than servers allow for. |
+| `turnedAwayTwice` | Three more rounds of forty reads follow. One of the four must meet the limit of 2ca5181a with no excuse. In 60 rounds under `scripts/stalled`, every read was sent just twice. | One read in ten is sent eight more times, on other connections. |
+| `TestACrowdMakesOneLoadInEachRegion` | It is new. It has the crowd of `TestLoadsOnRealServers` in virtual time, with one try and exactly two loads. | One waiting caller in a hundred gets a lease. |
+| `TestASessionThatTakesRowsBetweenRegionsIsNeverRefused` | It is new. In virtual time, a Go client has its defaults and no steady relay. | One fill gets `TRYAGAIN`. |
+
+For the last two, `startVirtual` gives every node a server. `scriptRounds` now calls `converse`, and acts as before.
+
+We also tried to fail every needless request for a resend, and not only those in an outage of one node. It blamed 7 of 6,200 schedules. In the six traces that we read, a rival call seemed to be on its way and in no journal yet, so the rule was dropped.
+
+### What stays weaker
+
+| check | what it lets pass | why it stays |
+| --- | --- | --- |
+| The steady relays | A `TRYAGAIN` that ends by itself, and that only some clients meet, if the new story does not reach it. | A stall gives the same refusal. Telling them apart takes a second telling or a verdict by real time. |
+| The oracle's `isLate` | One request from each node, which 2ca5181a never made. | [No node can do without it](late-and-early-writes-beside-decisions.md#why-each-node-asks-once). |
+| `outgoing.test.ts` | A second fallback is dropped after a call of under 5 s. | That is [deliberate](a-fallback-with-the-same-text.md). |
+| `slowServer`, `wantReadsAt`, the crowd on real servers, and four tests of short stalls | They repeat a step, as at 2ca5181a. | A stall rightly changes their outcomes. |
