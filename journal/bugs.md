@@ -313,7 +313,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [large-collections-read-together](large-collections-read-together.md) | memory that readers of one hash took | fixed |
 | [room-for-every-reply](room-for-every-reply.md) | replies and commands that no budget counted | open: large commands, and input buffers |
 | [commands-that-waited-in-three-copies](commands-that-waited-in-three-copies.md) | large commands that took a node to its bound | fixed |
-| [windows-that-ignored-replies](windows-that-ignored-replies.md) | one pipeline that took a node far past its bound | fixed for one client, and open for crowds |
+| [windows-that-ignored-replies](windows-that-ignored-replies.md) | one pipeline that took a node far past its bound | open; a fix undid writes, and was taken out |
 | [a-crowd-of-busy-connections](a-crowd-of-busy-connections.md) | reads that waited seconds behind pipelines | open: plain `SET`s, and scripts |
 | [bounds-that-stay-open](bounds-that-stay-open.md) | seven bounds of memory, disk and time | open |
 | [no-headroom-in-an-overfull-shard](no-headroom-in-an-overfull-shard.md) | holds that could not be released | fixed |

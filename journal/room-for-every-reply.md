@@ -26,7 +26,7 @@
 
 **Cost.** When more than two decisions are under way on a node, one with a reply of over 64 KiB takes a second trip to its home. With hundreds under way that is from 16 KiB. While unread replies are over their budget, pipelines are kept short.
 
-**What is left.** A write by `WP.DO` with `ID *` reserves nothing for its reply, and is [bounded only by its window](windows-that-ignored-replies.md). A connection that waits for its client keeps its input buffer, which is about the size of its largest command. `large_commands_pass_the_memory_bound.py` shows it. Hundreds of connections that pipeline reads of large values, and do not read, reached about 200 MiB. Large commands have no budget, as above.
+**What is left.** A write by `WP.DO` with `ID *` reserves nothing for its reply, and [a smaller window for it failed](windows-that-ignored-replies.md). A connection that waits for its client keeps its input buffer, which is about the size of its largest command. `large_commands_pass_the_memory_bound.py` shows it. Hundreds of connections that pipeline reads of large values, and do not read, reached about 200 MiB. Large commands have no budget, as above.
 
 **Tests.** `TestNoCommandMakesALongReplyWithoutRoom` takes all the room and calls every command that can have a long reply. `TestEveryCommandSaysHowLongItsReplyMayBe` fails for a command that it does not know. Also `TestADecisionThatAsksForRoomGetsIt`, `TestAWriteWithoutAnIDIsNotSentBackForRoom`, and `TestNoCommandTakesMuchForEachArgument`.
 

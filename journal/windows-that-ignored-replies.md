@@ -1,22 +1,26 @@
-# A connection's window ignored the replies that it could not see
+# A connection's window ignores the replies that it cannot see
 
-The project's own records admitted both cases. A window of 1,024 calls shrinks once large replies have been made, but a pipeline fills it before the first.
+The project's own records admitted both cases. A window of 1,024 calls shrinks once large replies have been made, but a pipeline fills it before the first. A fix was built, and taken out again.
 
 These are single runs on three real nodes with a limit of 64 MiB, and so a bound of 180. No client read for 6 s.
 
-| pipelines | before | after |
+| pipelines | as it is | with the fix |
 | --- | --- | --- |
 | one, of 1,000 `WP.DO ... ID * GETEX` of 1 MB | 760 MiB, and 416 calls timed out | 129 MiB, and none did |
-| eight of those | not run | 131 |
+| 8, 24 and 48 of those | not run | 131, 162 and 647 |
 | 600, of 200 `WP.GET`s of 1 MB | 266 | 161 |
-| 600, of 1,000 `WP.GET`s of 60 KB | 561 | **220** |
+| 600, of 1,000 `WP.GET`s of 60 KB | 561 | 220 |
 
-**Writes with `ID *`.** Such a write [cannot be sent back for room](room-for-every-reply.md), so each of the 1,024 made its reply. One that can return data now takes as much of the window as the longest reply would. Those are pops, scripts, `GETEX`, `GETSET`, `GETDEL` and `SET` with `GET`. Reserving from the node's budget was not built: it has room for five such replies, so one connection's far calls would hold up every other's.
+## What was built
 
-**Reads.** A profile had 470 MiB of requests, and not of replies. A connection whose first reply waited for room had nothing unread, so it went on to fill its window. It now keeps 32 calls in line while that reply is being fetched and the budget is used up.
+**Writes with `ID *`.** Such a write [cannot be sent back for room](room-for-every-reply.md), so each of the 1,024 makes its reply. The fix gave one that can return data, such as a pop or a script, a sixteenth of the window.
 
-**Cost.** A connection has at most 16 such writes under way, whatever their replies turn out to be. Calls with a client's ID are as before.
+**Reads.** A profile had 470 MiB of requests, and not of replies. A connection whose first reply waits for room has nothing unread, so it goes on to fill its window. The fix kept 32 calls in line while that reply was being fetched and the budget was used up.
 
-**What is left.** Each connection still holds its buffers and some dozens of calls, so hundreds pass the bound of a small node. So can dozens that each have 16 long replies under way: 24 of the first kind of pipeline took 162 MiB, and 48 took 647. One that has asked for `WP.UNORDERED` keeps its whole window, since its other sessions must not wait for one reply.
+## Why it failed
 
-**Tests.** `TestTheWindowBoundsTheLongRepliesOfWritesWithoutAnID`, which covers every command that writes, and `TestFewCallsLineUpBehindAReplyThatLacksRoom`. Both fail without their fixes.
+An independent model testing the fix sent such pipelines to a far home. A thousand `LPOP`s took 6 s, for 0.14. It then sent 600 `GETSET`s, hung up after 1 s, and wrote each key again on another connection. The node went on with the old input, and **undid 423 acknowledged writes**. With the fix taken out, none were.
+
+Input that waits for the window is not dated, as input behind a timeout or a plain read is. So any smaller window lets more writes without an ID land late. The half for reads went too, since a write can wait behind those for 5 s. That was reasoned, and not shown.
+
+A fix must first guard the writes that have waited for the window. By reading, those beyond the first 1,024 of a pipeline lack that guard today, which is one of the [late writes](../docs/guarantees.md#late-writes). One run of 8,000 did not show it.

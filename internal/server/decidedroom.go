@@ -1,8 +1,6 @@
 package server
 
 import (
-	"slices"
-
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
@@ -23,15 +21,6 @@ func (c *pipeline) allowReply(r *request) {
 	} else {
 		c.allow(r)
 	}
-}
-
-// returnsData reports whether a command both writes and may have a long reply. The arguments follow its key.
-func returnsData(name []byte, args [][]byte) bool {
-	if is(name, "SET") {
-		return slices.ContainsFunc(args, func(arg []byte) bool { return is(arg, "GET") })
-	}
-	return slices.ContainsFunc([]string{"GETEX", "GETSET", "GETDEL", "LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "EVAL", "EVALSHA"},
-		func(word string) bool { return is(name, word) })
 }
 
 // makeReplyRoom gives none once the client has hung up, since it may have gone on to later writes.

@@ -8,7 +8,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -49,9 +48,6 @@ func (c *conn) wpDo(args [][]byte) (err error) {
 		return err
 	}
 	r.Value, r.form.style = r.buf, asDecided
-	if r.ID == (stamp.Version{}) && returnsData(args[5], args[6:]) {
-		r.weight += keycmd.MaxReplyBytes / (windowBytes / maxWindow) // only the window bounds its reply; see allowReply
-	}
 	return c.start(r, gateway.Decide, args[1:2], args[2])
 }
 
