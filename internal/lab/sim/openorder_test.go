@@ -79,3 +79,21 @@ func TestADecisionThatWasGivenUpAndLandsAtOnceLeavesALaterOne(t *testing.T) {
 		w.expectSeat("later")
 	})
 }
+
+// The home takes its time from the other region's word, and so starts a trip behind.
+func TestAHoldOutlastsAnEarlierDeleteJustAfterItsHomeHasRestarted(t *testing.T) {
+	farApart := func(p *plan) { p.wan[0][1], p.wan[1][0] = 60*ms, 60*ms }
+	expectFailure(t, "a home whose clock lags", "wrong value", Chaos, []int{3, 3}, farApart, func(w *world) {
+		home := w.regions[0]
+		w.runFor(second)
+		for _, m := range home {
+			m.stopAsPlanned()
+		}
+		startAll(home)
+		w.awaitReady()
+		w.insist(w.regions[1][0], w.seatOp(gateway.Del, nil))
+		w.runFor(5 * ms)
+		w.expectReply(home[0], w.seatDecision("SET", "held", "NX"), "OK")
+		w.expectSeat("held")
+	})
+}
