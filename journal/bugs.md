@@ -90,6 +90,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [decisions-after-a-start-from-copies](decisions-after-a-start-from-copies.md) | writes and holds that were lost after directories were moved | fixed in part |
 | [deletes-that-a-result-did-not-overrule](deletes-that-a-result-did-not-overrule.md) | a message's hold, and a decided delete, that an earlier `DEL` undid | fixed |
 | [a-watch-of-an-evicted-value](a-watch-of-an-evicted-value.md) | `EXEC` on a value that its `WATCH` had found missing | fixed |
+| [a-home-whose-clock-lags](a-home-whose-clock-lags.md) | an earlier delete that erased a hold just after a restart | open; one attempt failed |
 | [three-leads-that-were-no-bugs](three-leads-that-were-no-bugs.md) | a far `DEL`, a pipelined `WP.SET`, and a refusal's promise | no bugs |
 
 ## Rows and transfers
