@@ -50,6 +50,8 @@ Such a file restores a write without its dependency, and the command exited 0. T
 
 **Tests.** `TestAFreezeLendsABusyShardTheRoomOfTheOthers`, `TestAnExportToAFileBeginsAgainForItsSnapshot` and `TestAnExportSaysWhenReplicasHaveNoRoomForItsVersions`.
 
+**An idle cluster that was full** then failed every export if any key had a TTL. An independent model testing this change found that. A full replica gave its freeze up for any value that could expire, which had only caused a false warning. It now does so once one may have expired (`TestAFullNodeKeepsAFreezeUntilAValueExpires`). That model also saw a full cache of 64 MiB with `evict` fail at 2,000 writes a second, and pass at 100.
+
 **Not built: rolling freezes.** The command could take a new view every 100 ms, first read at the old view each key that has changed since, and remember those keys. Replicas would then keep only 200 ms of writes. But the list of changed keys must be complete at every replica that may serve a page, with open atomic writes and crossings, though replicas stamp entries apart. A miss there is a torn file that passes for a snapshot. This was only weighed on paper.
 
 ## A hot TTL

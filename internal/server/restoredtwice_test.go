@@ -15,9 +15,9 @@ func TestAnExpireHoldsForAValueThatTwoRegionsRestore(t *testing.T) {
 		const keys = 16
 		cluster := startVirtual(t)
 		regions := []*rawresp.Conn{cluster.connect(0), cluster.connect(1)}
+		time.Sleep(time.Second)
 		for i := range keys {
 			key := fmt.Sprint("login:", i)
-			time.Sleep(time.Second)
 			var fills [][]string
 			for _, c := range regions {
 				miss := exchange(t, c, []string{"WP.LOAD", key, "new", "UNUSED"})[0]
@@ -32,7 +32,10 @@ func TestAnExpireHoldsForAValueThatTwoRegionsRestore(t *testing.T) {
 			if changed := exchange(t, regions[i%2], []string{"EXPIRE", key, "3600"})[0]; changed.Int != 1 {
 				t.Fatalf("EXPIRE gave %v", changed)
 			}
-			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Second)
+		for i := range keys {
+			key := fmt.Sprint("login:", i)
 			for r, c := range regions {
 				if ttl := exchange(t, c, []string{"TTL", key})[0].Int; ttl < 3000 {
 					t.Errorf("%s has a TTL of %d in region %d", key, ttl, r)

@@ -94,18 +94,40 @@ func TestAFreezeLendsABusyShardTheRoomOfTheOthers(t *testing.T) {
 		view := w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
 		rewrite := func(times int) {
 			for i := range times {
-				w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start})
-				w.must(w.regions[i%2][0], "board", gateway.Op{Kind: gateway.Set, Value: []byte(testutil.Noise(fmt.Sprint(i), 4<<10))})
+				w.must(w.regions[i%2][0], "board", gateway.Op{Kind: gateway.Set, Value: []byte(testutil.Noise(fmt.Sprint(i), 32<<10))})
 			}
 			w.runFor(200 * ms)
 		}
-		rewrite(64)
+		rewrite(8)
 		if read := w.readExactly(m, "board", view); read.Err != nil || string(read.Results[0].Value) != "399" {
 			w.failf("the view is lost: %v", read.Err)
 		}
-		rewrite(256)
+		rewrite(32)
 		if err := w.readExactly(m, "board", view).Err; !errors.Is(err, gateway.ErrThawed) {
 			w.failf("beyond the node's budget, a read ends with %v", err)
+		}
+	})
+}
+
+func TestAFullNodeKeepsAFreezeUntilAValueExpires(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		start := w.must(m, "login", gateway.Op{Kind: gateway.Set, Value: []byte("ada"), TTL: 4 * second}).Token
+		expires := w.now + 4*second
+		w.runFor(500 * ms)
+		for _, m := range w.machines {
+			m.arenas[0].Charge(memoryLimit)
+			defer m.arenas[0].Charge(-memoryLimit)
+		}
+		w.runFor(500 * ms)
+		view := w.must(m, "", gateway.Op{Kind: gateway.Freeze, Token: start}).Token
+		w.runFor(500 * ms)
+		if err := w.readExactly(m, "login", view).Err; err != nil || w.now > expires || !m.node.Status().Full {
+			w.failf("%v before the deadline, a read ends with %v", expires-w.now, err)
+		}
+		w.runFor(expires + 500*ms - w.now)
+		if err := w.readExactly(m, "login", view).Err; !errors.Is(err, gateway.ErrThawed) {
+			w.failf("after the deadline, a read ends with %v", err)
 		}
 	})
 }

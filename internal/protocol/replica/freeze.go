@@ -48,7 +48,7 @@ func (s *upkeep) nextHorizon() *stamp.Vector {
 	_, entries, _ := s.store.Sizes()
 	costly := entries > maxFrozenEntries || !s.withinBudget() || s.store.LongestWalk() > maxFrozenWalk
 	// Neither a delete nor an expiry frees anything meanwhile.
-	costly = costly || s.env.Full && entries+s.store.Expiring() > 0
+	costly = costly || s.env.Full && (entries > 0 || s.store.MayHaveExpired(s.env.Now))
 	s.freezes = slices.DeleteFunc(s.freezes, func(f freeze) bool { return costly || f.until < s.env.Mono })
 	next := s.floors[1]
 	if s.frozen = len(s.freezes) > 0; s.frozen {
