@@ -14,6 +14,7 @@ A model compared each sentence of the README's known issues with the tests that 
 | An export through a stalling node or past 40 silent HTTP ports, and replicas that differ on a dispute after an upgrade | Not written. They take uneven evictions, a large region, or two releases. |
 | On Python 3.11, a thread that starts a generator as another is freed; the fakes' unstamped messages | Not written. |
 | A `SET` that waited behind a partition, and is lost to a decision after a start from copies | It is [known only from reading](decisions-after-a-start-from-copies.md#what-is-left). Not written, for lack of time. |
+| A decision that changes only the TTL of a value of over 1 MiB gets `ERR` | An independent model testing the clients showed it on real processes. A result carries the whole value, and a batch has no room for 4 MiB. There was no time for a fix or a test. |
 | A needless `STALE` for a warm of age zero | Not written. |
 | Pipelines of large reads, or of `WP.DO` with `ID *`, that pass the bound on memory | They were [measured](windows-that-ignored-replies.md), but a busy machine times the calls out first. Another trigger of that row has a script. |
 | A new node whose only whole peer answers and delivers nothing | Not written. It took relays, and a link that drops only large packets. |
