@@ -343,16 +343,18 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 
 // isLate reports whether a call's ID is over 100 ms old, and it would undo a change of one of its keys since.
 // Only a write with an ID of its client's can be that. Only a decision's result can be a blind write's reason.
-// It is another decision's only if its call was sent 100 ms later, which the call's own result never was.
+// It is a decision's only if another call made it, which was sent later and was 100 ms quicker on its way.
 func (w *world) isLate(op *gateway.Op, command []byte) bool {
-	if op.ID.Time == 0 || op.FixedVersion || op.ID.Time >= w.now+w.offset-nodeview.ReadWait+w.tuning.Heartbeat {
+	lateBy := w.now + w.offset + w.tuning.Heartbeat - op.ID.Time - nodeview.ReadWait
+	if op.ID.Time == 0 || op.FixedVersion || lateBy <= 0 {
 		return false
 	}
 	version := cmp.Or(op.Version(), op.ID)
 	undone := func(ch change) bool { return version.Less(ch.dated) }
 	if op.Kind == gateway.Decide {
 		undone = func(ch change) bool {
-			return keycmd.Writes(command) && (version.Less(ch.written) || op.ID.Time+nodeview.ReadWait < ch.sent)
+			overtook := ch.made.Rand != op.ID.Rand && op.ID.Time < ch.sent && ch.made.Time-ch.sent < lateBy
+			return keycmd.Writes(command) && (version.Less(ch.written) || overtook)
 		}
 	}
 	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return slices.ContainsFunc(w.custody.changes[string(key)], undone) })
