@@ -637,11 +637,11 @@ A model that had written none of these changes read them all.
 
 ## Put back after 92192ddb
 
-The same model made these changes, and no other has checked them. Each flaw passes the check as it was, or that check did not exist.
+The same model made these changes, and no other has checked them. The flaws of `mayLoseUnnoticed` and `turnedAwayTwice` were also run against the old checks, and passed.
 
 | check | now | the flaw that fails it |
 | --- | --- | --- |
-| The oracle's `isLate` | A decision excuses another's resend only if it was sent 100 ms later. Before, any later one did, even the call's own. 1,167 outages pass. | Any decision since the ID is a reason to ask again: 5 of 367 outages fail. |
+| The oracle's `isLate` | A decision excuses another's resend only if it was sent later, and was 100 ms quicker on its way. Before, any later one did, even the call's own. 1,167 outages pass. | A decision that has been made is asked for again: 5 of 273 outages fail, where 1 of 1,167 did. |
 | `mayLoseUnnoticed` | An accepted loss excuses a shard only once that has dropped its values and said so, and only after a region was lost. 151 such retirements pass. With no excuse six fail, for a loss that `guarantees.md` describes. | A shard drops its values, and its status does not say so: 3 of 151 fail. |
 | `outgoing.test.ts` | A fallback must be kept after a call of 5,001 ms, where only 70 s was tried. `fetch` is tried again. | It is kept only after 45 s, which is more than servers allow for. |
 | `turnedAwayTwice` | Three more rounds of forty reads follow. One of the four must meet the limit of 2ca5181a with no excuse. In 60 rounds under `scripts/stalled`, every read was sent just twice. | One read in ten is sent eight more times, on other connections. |
@@ -657,6 +657,6 @@ We also tried to fail every needless request for a resend, and not only those in
 | check | what it lets pass | why it stays |
 | --- | --- | --- |
 | The steady relays | A `TRYAGAIN` that ends by itself, and that only some clients meet, if the new story does not reach it. | A stall gives the same refusal. Telling them apart takes a second telling or a verdict by real time. |
-| The oracle's `isLate` | One request from each node, which 2ca5181a never made. | [No node can do without it](late-and-early-writes-beside-decisions.md#why-each-node-asks-once). |
+| The oracle's `isLate` | One request from each node, which 2ca5181a never made. Outages have too few slow calls to test the 100 ms. | [No node can do without it](late-and-early-writes-beside-decisions.md#why-each-node-asks-once). |
 | `outgoing.test.ts` | A second fallback is dropped after a call of under 5 s. | That is [deliberate](a-fallback-with-the-same-text.md). |
 | `slowServer`, `wantReadsAt`, the crowd on real servers, and four tests of short stalls | They repeat a step, as at 2ca5181a. | A stall rightly changes their outcomes. |
