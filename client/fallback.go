@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -20,7 +21,21 @@ type fallbackLog struct {
 // stands for writes of which nothing is known.
 func (c *Client) needsCache(s *Session) bool {
 	past := s.state()
-	return len(c.ownMarks(past.marks)) > 0 || token.HasValues(past.text)
+	return len(c.ownMarks(past.marks)) > 0 || c.hasValues(past.text)
+}
+
+// hasValues leaves out the tokens that are known to be of other clusters.
+func (c *Client) hasValues(text string) bool {
+	own := c.markedCluster()
+	if !c.opts.SeveralClusters || own == 0 {
+		return token.HasValues(text)
+	}
+	for part := range strings.SplitSeq(text, ".") {
+		if t, err := token.Parse([]byte(part)); err == nil && t.Values && t.Cluster == own {
+			return true
+		}
+	}
+	return false
 }
 
 // giveUncached gives a slot its loaded row. It tells the operator, and the session, for

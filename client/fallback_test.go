@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func TestFallbacksAreCountedAndSeldomLogged(t *testing.T) {
@@ -54,5 +56,23 @@ func TestRefusedKeyIsNamedInNoWarningOrFailure(t *testing.T) {
 	})
 	if text := told.String(); !strings.Contains(text, "NOPERM") || strings.Contains(text, "absent") || !slices.Equal(failures, []string{"NOPERM"}) {
 		t.Errorf("the failures were %q, and the log has %s", failures, text)
+	}
+}
+
+func TestOnlyAValueInItsOwnClusterEndsTheFallback(t *testing.T) {
+	for cluster, fallsBack := range map[uint32]bool{7: false, 8: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newRegion(t)
+			f.answerWith(marking(7, ""))
+			c, ctx := f.dial(t, client.Options{SeveralClusters: true})
+			f.answerWith(func(r request) string { return map[string]string{"WP.ROWS": "-TRYAGAIN cut off\r\n"}[r.words[0]] })
+			held := token.Token{Cluster: cluster, Now: 1, Values: true}
+			session, err := client.Import(held.String())
+			must(t, err)
+			_, err = c.GetOrLoad(client.WithSession(ctx, session), "fare", 0, func(context.Context) ([]byte, error) { return []byte("399"), nil })
+			if (err == nil) != fallsBack {
+				t.Errorf("with a value in cluster %d, got %v", cluster, err)
+			}
+		})
 	}
 }

@@ -15,3 +15,7 @@
 **What is left.** A large file, and any other body that has a length or comes in many parts, is still a stream. Its cookie leaves before anything is known of the handler's later calls, and no later response can tell that the stream has ended. A cookie that lapses would drop the writes of a long download. `TestResponseInManyPartsLeavesABrowserNoMark` is expected to fail.
 
 **Test.** `TestLargeResponseLeavesABrowserAMarkOnlyIfItMayGoOn`.
+
+## Django under ASGI
+
+An independent model testing the Python middleware found the same for a plain page of 70 KiB. Django's ASGI handler cuts each body into parts of 64 KiB, and the middleware took the first for a stream's. It now holds parts of just that size, in a body whose length is known and at most 4 MiB. Any other part leaves at once, so a real stream is not held up, unless it has such a length and such parts. The cost is a copy of the page. `test_page_that_django_sends_in_parts_is_no_stream` shows it.

@@ -14,6 +14,8 @@
 
 Servers take no ID that is a minute old. After so long a leap, the write fails with `BADID` if its response has ended or its session has written its key since. Otherwise it takes a new ID, which later tokens pass. Go and Python send no copy after their caller has left, so they do not have the bug.
 
+An independent model testing the fix found that a TTL given as a string was joined to the leap, and lasted for days. It is now made a number first.
+
 **Cost.** That `BADID`, which an awaited write can get too: in two writes of one key at once, just after a leap of a minute.
 
 **What is left.** After such a leap, a write that was passed only by a request to another service can beat that service's write. The client cannot tell it from one that is awaited beside the request. The last test of `leaps.test.ts` is expected to fail.

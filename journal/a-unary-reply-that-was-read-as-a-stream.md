@@ -19,11 +19,11 @@ That fix also missed a unary handler that calls `SendHeader`, since its header h
 | Give an early header a mark, and pin before the reply | A server with no client would fail calls that work. |
 | Hold `SendHeader` back until the reply | A caller that waits for the header would hang. |
 | Send no header, and have every caller wait for the trailer | A relay that forwards the header first would have to pin, and fails with no client. |
-| **The caller says that it reads a stream, and only then gets the header. Behind a header with no token, the first message waits for the trailer.** | Chosen. |
+| **The caller says that it reads a stream, and only then gets the header. A header with no token waits for the trailer.** | Chosen. |
 
 The metadata `waypoint-stream` says it. A unary call reads its trailer before it returns, so it needs no header, and gRPC retries it again. The wait also covers a server of 2ca5181a. After 500 ms it ends with a mark for every region, so the timer decides only the cost.
 
-**Cost.** A stream from a server that sends no token ahead of its messages waits 500 ms once, and its session then syncs with every region. A relay with no client that has forwarded an early header is refused, where it answered stale.
+**Cost.** A stream from a server that sends no token ahead of its messages waits 500 ms once, and its session then syncs with every region. So does a caller that asks for an early header while the handler is at work. At first only the message waited. An independent model showed that a relay with no client, which had forwarded the header, then failed every call to a service of 2ca5181a.
 
 **What is left.** A unary call that is made as a stream is still committed by its header. `TestAUnaryCallThatIsMadeAsAStreamIsRetried` is expected to fail. A caller of 2ca5181a does not say that it reads a stream, and stays as it was.
 

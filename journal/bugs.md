@@ -426,6 +426,10 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-passed-write-and-a-leap](a-passed-write-and-a-leap.md) | a Node.js write that beat a later one | fixed, but for leaps of a minute |
 | [a-stream-beside-an-unsent-write](a-stream-beside-an-unsent-write.md) | a stream that an outage aborted | fixed in part |
 | [a-reset-that-uvloop-put-off](a-reset-that-uvloop-put-off.md) | a broken stream that looked whole | fixed |
+| [a-value-in-another-cluster](a-value-in-another-cluster.md) | a fallback that another cluster's value ended | fixed |
+| [a-soft-limit-during-a-send](a-soft-limit-during-a-send.md) | a Celery retry with an old token | fixed |
+| [a-request-behind-its-token](a-request-behind-its-token.md) | a gRPC request that missed a write | fixed, but for interceptors |
+| [raw-headers-with-an-old-token](raw-headers-with-an-old-token.md) | a Node.js proxy's old token | fixed |
 | [a-cookie-for-a-partly-resolved-mark](a-cookie-for-a-partly-resolved-mark.md) | a cookie that got `BADTOKEN` | fixed |
 | [a-touch-that-undid-a-login](a-touch-that-undid-a-login.md) | four faults of the Express store | fixed |
 | [outages-that-ended-other-streams](outages-that-ended-other-streams.md) | five needless failures of streams and messages | fixed |

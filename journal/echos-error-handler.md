@@ -17,6 +17,6 @@ On Echo 5.5 and two regions, callers missed 20 of 20 such writes in each case be
 
 **Cost.** After an error under `echo.WrapMiddleware`, the caller's next cache call takes a trip to the region. A browser keeps that mark for a minute.
 
-**What is left.** No code of the middleware runs after the error handler, so nothing pins its past. The mark therefore misses a write that an outage sent to another region. And a handler that answers and then fails looks like one that succeeded. To cover it, every response would need a mark. `TestTokenCoversAnErrorHandlerBehindAnAnswer` is expected to fail. Wrapping the whole Echo instance avoids both.
+**What is left.** No code of the middleware runs after the error handler, so nothing pins its past. The mark therefore misses a write that an outage sent to another region. And a handler that answers and then fails looks like one that succeeded. To cover it, every response would need a mark. That would cost each caller a trip, and each browser its fallback to the database, in programs whose error handlers never use the cache. A second look, by reading, found no other way: net/http runs no code of ours between the handler's return and the flush, and to refuse the late write would lose it. `TestTokenCoversAnErrorHandlerBehindAnAnswer` is expected to fail. Wrapping the whole Echo instance avoids both.
 
 **Test.** `TestAResponseThatIsLeftToEchosErrorHandlerHasAMark`.

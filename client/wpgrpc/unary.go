@@ -2,9 +2,13 @@ package wpgrpc
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/metadata"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // A caller that takes a unary method for a stream, as a generic proxy does, has the reply before the trailer.
@@ -30,8 +34,9 @@ func isReadAsAStream(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, streamKey)) > 0
 }
 
-// awaitTrailer covers a first reply whose header had no token, as when a unary handler has sent the header
-// itself. If the trailer is late, the session takes a mark for every write instead.
+// awaitTrailer makes up for a header with no token, as when a unary handler has sent the header
+// itself. If the trailer is late, the session takes a mark for every write instead. Both come before
+// the caller has the header, since a relay with no client can pin nothing once it has forwarded that.
 func (s *clientStream) awaitTrailer() error {
 	select {
 	case <-s.ending.held:
@@ -40,5 +45,16 @@ func (s *clientStream) awaitTrailer() error {
 	case <-s.ctx.Done():
 	case <-time.After(trailerPatience):
 	}
+	s.marked.Store(true)
 	return s.exchange.MergeReply("", []string{fresh})
+}
+
+// hasSpentItsMark reports whether a cache call has resolved that mark ahead of the reply.
+func (s *clientStream) hasSpentItsMark() bool {
+	session, err := client.SessionFrom(s.ctx)
+	if err != nil || !s.marked.Load() {
+		return false
+	}
+	_, marks := token.CutMarks(session.Export())
+	return !slices.Contains(marks, token.Everywhere)
 }

@@ -80,6 +80,32 @@ func TestAUnaryReplyBehindAnEarlyHeaderComesWithItsToken(t *testing.T) {
 	want(t, stream.RecvMsg(&pb.Empty{}), io.EOF)
 }
 
+// A relay that forwards the header and has no client could not pin a later gain.
+func TestAHeaderWithNoTokenLeavesTheReplyNothingToAdd(t *testing.T) {
+	for name, patience := range map[string]time.Duration{"a trailer in time": time.Hour, "a late trailer": 0} {
+		t.Run(name, func(t *testing.T) {
+			wpgrpc.SetTrailerPatience(t, patience)
+			ctx, heard := sessiontest.Begin(t), make(chan struct{})
+			stream := callAsAStream(ctx, t, dial(t, append(wpgrpc.ServerOptions(), around(func(ctx context.Context, next func() error) error {
+				if err := grpc.SendHeader(ctx, nil); err != nil {
+					return err
+				}
+				if sessiontest.Write(ctx, t, 1); patience == 0 {
+					<-heard
+				}
+				return next()
+			})...), wpgrpc.DialOptions()))
+			_, err := stream.Header()
+			want(t, err, nil)
+			relay := testutil.Must(client.SessionFrom(ctx)).Stream()
+			relay.Open()
+			close(heard)
+			want(t, stream.RecvMsg(&pb.Empty{}), nil)
+			want(t, relay.Cover(ctx), nil)
+		})
+	}
+}
+
 func TestAReplyWithNoTokenAheadOfItOrBehindItLeavesAMark(t *testing.T) {
 	wpgrpc.SetTrailerPatience(t, 0)
 	silent := grpc.StreamInterceptor(func(_ any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, _ grpc.StreamHandler) error {

@@ -381,8 +381,7 @@ function unlessFailed([reply = null]: Reply[]): Reply {
   return reply;
 }
 
-/** A bad TTL stays as it is, for `expiry` to refuse. */
-const longer = (ttlMs: number | undefined, extraMs: number) => (ttlMs === undefined || extraMs === 0 ? ttlMs : ttlMs + extraMs);
+const longer = (ttlMs: number | undefined, extraMs: number) => (ttlMs === undefined ? undefined : checkedTtl(ttlMs) + extraMs);
 
 function ttlOf({ ttlMs }: WriteOptions): number | undefined {
   return ttlMs === undefined ? undefined : checkedTtl(ttlMs);

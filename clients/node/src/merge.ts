@@ -4,7 +4,7 @@ import { delayUntil } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { forServer, hasValues, joined, namesClusterOf } from "./token.js";
+import { forServer, hasValues, isOfCluster, joined, namesClusterOf } from "./token.js";
 import { type Call, traced, type Wait } from "./trace.js";
 
 /** How many tokens a session may hold before they are merged. */
@@ -58,7 +58,8 @@ export class Merger {
 
   /** Whether the session's past may have a value that no database could give. A mark stands for writes of which nothing is known. */
   needsCache(session: Session): boolean {
-    return this.#hasOwn(session.marks()) || session.tokens().some(hasValues);
+    const own = this.severalClusters ? this.region.cluster : undefined;
+    return this.#hasOwn(session.marks()) || session.tokens().some((token) => hasValues(token) && (own === undefined || isOfCluster(token, own)));
   }
 
   /** Whether any of the marks is not just for other clusters. */

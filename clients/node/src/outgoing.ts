@@ -197,6 +197,16 @@ function streamsBody(request: ClientRequest, fields: Field[]): boolean {
   return isFramed && !ending.has(request);
 }
 
+/** Node writes out a list of headers as the request is made, but sends that text only with the body or the end. */
+function refreshAsItLeaves(request: ClientRequest, fields: Field[]): void {
+  const head = request as unknown as { _header: string; _headerSent: boolean };
+  const refresh = () => {
+    const own = head._headerSent ? [] : (refreshed(request, fields, false)?.slice(-2) ?? []);
+    for (const [name, value] of own) head._header = head._header.replace(new RegExp(`^${name}: .*$`, "m"), () => `${name}: ${value}`);
+  };
+  for (const method of ["write", "end", "flushHeaders"]) around(request, method, (call) => (refresh(), call()));
+}
+
 const ending = new WeakSet<ClientRequest>();
 let watching = false;
 
@@ -217,6 +227,7 @@ export function watchRequests(): void {
     store.call(this, line, refreshed(this, fields, streams || switches) ?? headers);
     const from = sent.get(this);
     if (streams && from?.outlet) new Gate(this).outlet = from.outlet;
+    if (from && !streams && !switches && Array.isArray(headers)) refreshAsItLeaves(this, fields);
     if (!switches || !from) return;
     // Node does not publish such a response, and a listener would keep it from closing the socket.
     around(this, "emit", (emit, [event, response, socket]) => {

@@ -82,3 +82,9 @@ test("a write whose ID has grown too old loses to its callee's", async (t) => {
   const value = String(await reader.get(key));
   await expectFailure(t, "its caller may yet await it, so it takes a new ID", { actual: "given up" }, () => assert.equal(value, "later"));
 });
+
+test("a TTL in a string grows by the leap, as a number does", async (t) => {
+  const key = "leapt string";
+  const { reader } = await afterALeap(t, 21_000, (cache) => cache.set(key, "v", { ttlMs: "20000" as unknown as number }), async () => {});
+  assert.ok(Number(await reader.do(key, ["PTTL"])) < 21_000);
+});

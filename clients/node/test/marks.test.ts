@@ -9,6 +9,7 @@ import { setImmediate as turn } from "node:timers/promises";
 import { WebSocket, WebSocketServer } from "ws";
 import { Gate, MAX_WAITING_LENGTH } from "../src/gate.js";
 import { Client, FakeClient, type Handle, HEADER, middleware, requestHeaders, Session, WaypointError } from "../src/index.js";
+import { Merger } from "../src/merge.js";
 import { Outlet } from "../src/outlet.js";
 import type { Backend } from "../src/region.js";
 import { expectFailure, serve, service, signal } from "./serve.js";
@@ -143,6 +144,16 @@ test("a write waits for no write that awaits a sync in another cluster", async (
   healed.resolve();
   await Promise.all([write, assert.rejects(waiting, { code: "UNAVAILABLE" })]);
   assert.deepEqual(sent, ["WP.SET"]);
+});
+
+test("only a value in its own cluster ends a session's fallback", async (t) => {
+  const client = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const cache = client.using(new Session());
+  await cache.set("a value in one cluster", "v");
+  const own = Buffer.from(cache.session.export(), "base64url").readUInt32LE(1);
+  const needs = (cluster: number | undefined, several: boolean) => new Merger({ cluster } as Backend, several).needsCache(cache.session);
+  assert.deepEqual([needs(own, true), needs(undefined, true), needs(own + 1, false), needs(own + 1, true)], [true, true, true, false]);
 });
 
 // Reading a stream that ends with its connection gives a session that mark.

@@ -7,6 +7,7 @@ from uuid import uuid4
 import pytest
 from celery import Celery, chain, chord
 from celery.contrib.testing.worker import start_worker
+from celery.exceptions import SoftTimeLimitExceeded
 from conftest import Cluster
 
 import waypoint.celery
@@ -132,6 +133,31 @@ def hold_that_lapses(task: Any, key: str) -> bool:
 
 
 @app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
+def hold_with_the_runs_number(task: Any, key: str) -> bool:
+    with first_reply_is_lost(task):
+        return cache.set_if_absent(key, str(task.request.retries), write_id=MessageId(task.request.headers, step=0))
+
+
+@app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
+def enqueue(task: Any, key: str) -> int:
+    if task.request.retries:
+        cache.using(Session()).do(key, "SREM", "job")  # a consumer
+    cache.do(key, "PERSIST", write_id=MessageId(task.request.headers, step=0))
+    with first_reply_is_lost(task):
+        cache.do(key, "SADD", "job", write_id=MessageId(task.request.headers, step=1))
+    return int(cache.do(key, "SCARD"))
+
+
+@app.task(bind=True)
+def count_and_note_the_send(task: Any, key: str) -> None:
+    with suppress(WaypointError), first_reply_is_lost(task):
+        cache.incr(key, write_id=MessageId(task.request.headers, step=0))
+    if not task.request.retries:
+        task.retry(countdown=0, throw=False)
+        seen_by_handlers.put("held" if task.request.waypoint_retries else "sent")
+
+
+@app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
 def decide_in_steps(task: Any, key: str, commands: list[list[str]]) -> str:
     """The reply of the last command but one is lost at first. It returns the last two replies."""
     *before, in_doubt, read = commands
@@ -232,6 +258,17 @@ def test_chains_and_retries_carry_what_was_written() -> None:
     with Session():
         assert outcome((write.si("chained") | read.si("chained")).delay()) == "v"
         assert outcome(write_and_retry.delay("retried"))
+
+
+def test_soft_time_limit_that_comes_during_a_send_drops_no_token(monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupted(*_: Any, **__: Any) -> None:
+        raise SoftTimeLimitExceeded  # Celery logs what a signal's handler raises, and sends the message
+
+    with Session():
+        cache.set("sent at the limit", "v")
+        monkeypatch.setattr(waypoint.celery, "stamped", interrupted)
+        assert outcome(read.delay("sent at the limit")) == "v"
+        assert outcome(write_and_retry.delay("retried at the limit"))
 
 
 def test_retries_do_not_grow_the_token() -> None:
@@ -365,6 +402,29 @@ def test_retry_believes_no_hold_that_a_rival_has_taken_over() -> None:
 def test_retry_repeats_a_decision_in_doubt_only_if_it_has_undone_it(first: str) -> None:
     with Session():
         assert outcome(prepare_and_count.delay(f"prepared {first}", first)) == 1
+
+
+@pytest.mark.usefixtures("fake")
+def test_retry_knows_its_own_hold_though_it_has_another_value() -> None:
+    with Session():
+        assert outcome(hold_with_the_runs_number.delay("numbered")) is True
+
+
+@pytest.mark.usefixtures("fake")
+def test_retry_adds_nothing_again_that_a_consumer_has_taken() -> None:
+    with Session():
+        assert outcome(enqueue.delay("jobs")) == 0
+
+
+@pytest.mark.usefixtures("fake")
+@pytest.mark.parametrize(("limit", "retry"), [(None, "held"), (600, "sent")])
+def test_retry_is_not_held_where_a_time_limit_could_lose_it(
+    limit: int | None, retry: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(globals(), "seen_by_handlers", Queue())
+    with Session():
+        count_and_note_the_send.apply_async([f"limit {limit}"], time_limit=limit)
+    assert seen_by_handlers.get(timeout=60) == retry
 
 
 SCRIPTS = {

@@ -42,3 +42,15 @@ def test_mark_that_one_cluster_has_resolved_is_no_regions(stream: bool) -> None:
     [(_, cookie)] = Browser(session, "GET", "", None, "").cookies([], session.export().split("."), stream)
     assert cookie.startswith(f"wp.{mark}=1; Path=/; Max-Age=60;")
     assert renewer(session, session.export()) is None
+
+
+def test_only_a_value_in_its_own_cluster_ends_the_fallback(cluster: Cluster, session: Session) -> None:
+    tls = ssl.create_default_context(cafile=Path(cluster.keys, "ca.pem"))
+    password = Path(cluster.keys, "client-password").read_text().strip()
+    with (
+        Client([cluster.secured], several_clusters=True, tls=tls, password=password, timeout=60) as rows,
+        Client(cluster.addrs, several_clusters=True, timeout=60) as holds,
+    ):
+        rows.using(Session()).get("a row")
+        holds.set("a value in one cluster", "v")
+        assert [each._commands.needs_cache(session) for each in (holds, rows)] == [True, False]

@@ -18,6 +18,7 @@ import httpx
 import pytest
 import werkzeug.serving
 from conftest import fails
+from django.core.handlers.asgi import ASGIHandler
 from fastapi.middleware.gzip import GZipMiddleware
 from fastapi.responses import FileResponse, StreamingResponse
 
@@ -231,3 +232,20 @@ def test_dependency_comes_back_with_a_stream_that_has_no_body(status: int, heade
             return await caller.post("http://service/", headers={HEADER: "new"})
 
     assert "later" in asyncio.run(call()).headers[HEADER]
+
+
+@pytest.mark.parametrize(("size", "marked"), [(70 << 10, False), (128 << 10, False), (5 << 20, True)])
+@pytest.mark.usefixtures("fake")
+def test_page_that_django_sends_in_parts_is_no_stream(size: int, marked: bool) -> None:
+    async def page(_scope: asgi.Message, _receive: asgi.Receive, send: asgi.Send) -> None:
+        await send({"type": "http.response.start", "status": 200, "headers": [(b"content-length", b"%d" % size)]})
+        for part, last in ASGIHandler.chunk_bytes(body):
+            await send({"type": "http.response.body", "body": part, "more_body": not last})
+
+    async def call() -> httpx.Response:
+        async with httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(page, ["/*"]))) as browser:
+            return await browser.get("http://shop/")
+
+    body = os.urandom(size)
+    response = asyncio.run(call())
+    assert response.content == body and ("wp-stream." in response.headers.get("set-cookie", "")) == marked

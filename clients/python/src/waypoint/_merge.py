@@ -15,6 +15,7 @@ from weakref import WeakKeyDictionary
 from ._locks import holding, locked
 from ._region import Backend
 from ._token import NEW, has_values, names_cluster_of
+from ._unanswered import cluster_in
 from .errors import WaypointError
 from .session import Past, Session, join
 
@@ -73,7 +74,10 @@ class Merger:
     def needs_cache(self, session: Session) -> bool:
         """Whether its past may have a value that no database could give. A mark stands for writes that are unknown."""
         parts = (part for token in session._branches() for part in token.split("."))
-        return self.has_marks(session) or any(map(has_values, parts))
+        own = cluster_in(self.last_token, self._backend.mark()) if self._backend.several_clusters else b""
+        return self.has_marks(session) or any(
+            own in (b"", cluster_in(part, None)) for part in parts if has_values(part)
+        )
 
     async def before_call(self, session: Session, patience: Patience) -> list[str]:
         """Returns the tokens to send."""

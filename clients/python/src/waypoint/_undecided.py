@@ -8,7 +8,7 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from ._doubt import did_nothing
-from ._effects import Ask, has_replaced, is_gone, is_hold, is_undone_by
+from ._effects import Ask, digest_of, has_replaced, is_gone, is_hold, is_undone_by, may_remove
 from ._io import Word
 from .errors import WaypointError
 from .session import Session
@@ -23,13 +23,16 @@ _READS = re.compile(
 
 
 class Doubts(dict[str, str]):
-    """The stamp that each was sent with, by a name for its key and step."""
+    """The stamp that each was sent with, a colon and the digest of its values, by a name for its key and step."""
 
     def __init__(self) -> None:
         self.own: set[str] = set()
         """Those that were sent in this run of a task, and not only in an earlier one."""
         self.written: dict[str, Sequence[Word]] = {}
-        """For each key with doubts of an earlier run, this run's last decision. It is empty if it found no key."""
+        """For each key with doubts of an earlier run, once this run may have undone something, its last decision.
+
+        That is empty unless it may have removed the key.
+        """
         self.removers: dict[str, Sequence[Word]] = {}
         """For each such doubt, the decision of this run that has removed its key."""
 
@@ -81,12 +84,12 @@ async def write(session: Session, words: Sequence[Word], run: Run, run_with_own_
 async def _watch(doubts: Doubts, key: str, name: str, command: Sequence[Word], ask: Ask) -> None:
     """Comes before each decision. It finds out whether the last one removed a key that has doubts of an earlier run."""
     earlier = {other for other in list(doubts) if other.startswith(key)} - doubts.own
-    if not earlier or (earlier == {name} and key not in doubts.written):
+    if not earlier or (key not in doubts.written and (earlier == {name} or not may_remove(command))):
         return
     exists = await ask(b"EXISTS") == 1
     if not exists and (last := doubts.written.get(key)):
         doubts.removers.update(dict.fromkeys(earlier, last))
-    doubts.written[key] = command if exists else ()
+    doubts.written[key] = command if exists and may_remove(command) else ()
     if name in earlier and name in doubts.removers and is_undone_by(command, doubts.removers[name]):
         doubts.pop(name, None)
 
@@ -97,8 +100,8 @@ async def _decide(doubts: Doubts, name: str, words: Sequence[Word], run: Run, ch
     With `check`, that call counts only if the key still has what it stored.
     """
     stamp, _, step = str(words[4]).partition("+")
-    earlier = doubts.get(name)
-    doubts[name] = earlier or stamp
+    earlier, _, digest = doubts.get(name, "").partition(":")
+    doubts.setdefault(name, f"{stamp}:{digest_of(words[5:])}")
     doubts.own.add(name)
     try:
         reply = await run([*words[:4], f"{earlier or stamp}+{step}", *words[5:]])
@@ -106,8 +109,8 @@ async def _decide(doubts: Doubts, name: str, words: Sequence[Word], run: Run, ch
         if not earlier and (error._unsent or did_nothing(error)):  # a refusal says nothing of an earlier call
             doubts.pop(name, None)
         raise
-    is_inherited = earlier not in (None, stamp) and not isinstance(reply[1], WaypointError)
-    is_void = is_inherited and check and await is_gone(words[5:], check)
+    is_inherited = earlier not in ("", stamp) and not isinstance(reply[1], WaypointError)
+    is_void = is_inherited and check and await is_gone(words[5:], digest, check)
     doubts.pop(name, None)
     return await _decide(doubts, name, words, run, None) if is_void else reply
 

@@ -29,6 +29,9 @@ Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 Application = Callable[[Message, Receive, Send], Awaitable[None]]
 
+# Django and Starlette cut a whole body into parts of this size. As a stream it would leave a browser a lasting mark.
+_PAGE_PART_BYTES, _MAX_PAGE_BYTES = 64 << 10, 4 << 20
+
 
 class Middleware:
     """Runs each request or WebSocket in its caller's session, and answers with the session's token.
@@ -178,7 +181,8 @@ class _Response:
         if self._held and not part and self._is_bodiless(self._held):
             return  # the header would be the whole response
         fits = len(self._parts) + len(part) < self._route.whole_bytes
-        if self._held and fits and not self._in_background and self._route.is_unfinished():
+        is_page = len(part) == _PAGE_PART_BYTES and len(self._parts) + len(part) + self._bytes_left <= _MAX_PAGE_BYTES
+        if self._held and not self._in_background and (is_page or (fits and self._route.is_unfinished())):
             self._parts += part
         else:
             await self._stream(message)

@@ -5,7 +5,8 @@ stale data. Celery starts a chord's callback, and any error handler, from one ta
 others. So those sync with every region before their first cache call.
 
 A retry is a new message, and makes its decisions anew. But one with the task's `MessageId` that got no answer keeps
-its ID, and so is not made twice. Such a retry is sent only once its task has ended, which may yet undo the decision.
+its ID, and so is not made twice. Such a retry is sent only once its task has ended, which may yet undo the decision,
+unless a hard time limit could end the task first.
 """
 
 import copy
@@ -13,6 +14,7 @@ import functools
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from typing import Any
+from weakref import WeakSet
 
 from celery import Task, current_task, signals
 from celery.backends.base import Backend
@@ -31,9 +33,13 @@ _OWNER_HEADER = (
 )
 
 
+_limited_apps: WeakSet[Any] = WeakSet()  # those whose worker has a hard time limit; its children inherit this
+
+
 def install() -> None:
     """Call this once in every process that sends or runs tasks."""
     signals.before_task_publish.connect(_inject)
+    signals.worker_init.connect(_note_time_limit)
     signals.task_prerun.connect(_enter)
     signals.task_postrun.connect(_leave)
     _mark_error_handlers()
@@ -66,7 +72,8 @@ def _hold_retries_in_doubt() -> None:
     def apply_async(task: Any, args: Any = None, kwargs: Any = None, *rest: Any, **options: Any) -> Any:
         has_doubts = _doubts_for({"id": options.get("task_id"), "retries": options.get("retries") or 0})
         held = getattr(current_task.request, "waypoint_retries", None) if has_doubts else None
-        if held is None or options.get("producer") or options.get("connection"):  # those may be closed by then
+        is_lent = options.get("producer") or options.get("connection")  # those may be closed by then
+        if held is None or is_lent or _may_be_killed(current_task):
             return send(task, args, kwargs, *rest, **options)
         held.append((_scope.current(), functools.partial(send, task, *copy.deepcopy((args, kwargs)), *rest, **options)))
         return task.AsyncResult(options["task_id"])
@@ -74,8 +81,20 @@ def _hold_retries_in_doubt() -> None:
     Task.apply_async = apply_async
 
 
+def _note_time_limit(sender: Any, **_: Any) -> None:
+    if getattr(sender, "time_limit", None):
+        _limited_apps.add(sender.app)
+
+
+def _may_be_killed(task: Any) -> bool:
+    """A hard time limit would lose a retry that is held, even with `acks_late`."""
+    return bool((task.request.timelimit or [None])[0] or task.time_limit or task.app in _limited_apps)
+
+
 def _inject(headers: dict[str, Any], **_: Any) -> None:
-    session = _scope.current()
+    """Celery sends the message even if this raises, as at a soft time limit. So the token goes in before any wait."""
+    session, given = _scope.current(), token_in(headers)
+    _put_token(session, given, headers)
     # A retry or a subtask may have a copy of another task's headers. A relayed message keeps its own stamp.
     running = _stamps_of(current_task.request) if current_task else []
     owners = [owner.partition(" ") for owner in copies_of(_OWNER_HEADER, headers.items())]
@@ -87,12 +106,16 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
     if session and set(copies_of(MESSAGE_HEADER, headers.items())) <= copied:
         _drop(MESSAGE_HEADER, headers)
         with suppress(WaypointError):  # tasks are sent while the cache is down too; only a MessageId then fails
-            headers[MESSAGE_HEADER] = finish(stamped(session, _homes.blocking, quick=True))[MESSAGE_HEADER]
+            fresh = finish(stamped(session, _homes.blocking, quick=True))[MESSAGE_HEADER]
+            _put_token(session, given, headers)  # the session has moved past the stamp
+            headers[MESSAGE_HEADER] = fresh
     if stamp := own_stamp(copies_of(MESSAGE_HEADER, headers.items())):
         headers[_OWNER_HEADER] = f"{stamp} {headers.get('id')}"
+
+
+def _put_token(session: Session | None, given: str | None, headers: dict[str, Any]) -> None:
+    """A token that the sender has given counts too, as when an outbox relays one that it has stored."""
     covered = _covered_by(session)
-    # A token that the sender gives counts too, as when an outbox relays one that it has stored.
-    given = token_in(headers)
     parts = [part for part in given.split(".") if part not in covered] if given else []
     parts += session.export().split(".") if session else []
     _drop(HEADER, headers)

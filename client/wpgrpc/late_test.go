@@ -1,0 +1,80 @@
+package wpgrpc_test
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	pb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/grpc/status"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
+	"github.com/waypoint-cache/waypoint/client/wpgrpc"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+// telling connects to a server that sends a header at once, and gives the token that each call came with.
+func telling(t *testing.T, dialOpts ...grpc.DialOption) (*grpc.ClientConn, <-chan string) {
+	tokens := make(chan string, 1)
+	return dial(t, endless(func(stream grpc.ServerStream) error {
+		tokens <- testutil.Must(client.SessionFrom(stream.Context())).Export()
+		return stream.SendHeader(nil)
+	}), append(dialOpts, wpgrpc.DialOptions()...)), tokens
+}
+
+func openByHand(ctx context.Context, conn *grpc.ClientConn) grpc.ClientStream {
+	return testutil.Must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.TestService_StreamingOutputCall_FullMethodName))
+}
+
+func exported(ctx context.Context) string { return testutil.Must(client.SessionFrom(ctx)).Export() }
+
+func TestALoneRequestComesWithAWriteFromAfterItsStreamWasMade(t *testing.T) {
+	conn, tokens := telling(t)
+	ctx := sessiontest.Begin(t)
+	stream := openByHand(ctx, conn)
+	sessiontest.Write(ctx, t, 1)
+	sent := exported(ctx)
+	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), nil)
+	if got := <-tokens; got != sent {
+		t.Errorf("got the token %s, want %s", got, sent)
+	}
+}
+
+// With no client, nothing can pin the write.
+func TestALoneRequestBehindAWaitForTheHeaderIsPartOfAStream(t *testing.T) {
+	conn, _ := telling(t)
+	ctx := sessiontest.Begin(t)
+	stream := openByHand(ctx, conn)
+	_, err := stream.Header()
+	want(t, err, nil)
+	sessiontest.Write(ctx, t, 1)
+	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), client.ErrLateCall)
+}
+
+func TestAStreamThatCannotBeginSaysSoAtEachUse(t *testing.T) {
+	conn, _ := telling(t)
+	stream := openByHand(sessiontest.Begin(t), conn)
+	want(t, conn.Close(), nil)
+	for _, err := range []error{stream.SendMsg(&pb.Empty{}), stream.RecvMsg(&pb.Empty{})} {
+		if status.Code(err) != codes.Canceled {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// This shows a bug that is still open.
+func TestAStubsRequestComesWithAWriteOfAnInterceptor(t *testing.T) {
+	var sent string
+	writes := func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+		stream, err := open(ctx, desc, conn, method, opts...)
+		sessiontest.Write(ctx, t, 1)
+		sent = exported(ctx)
+		return stream, err
+	}
+	conn, tokens := telling(t, grpc.WithChainStreamInterceptor(writes))
+	_, err := pb.NewTestServiceClient(conn).StreamingOutputCall(sessiontest.Begin(t), &pb.StreamingOutputCallRequest{})
+	want(t, err, nil)
+	testutil.ExpectFailure(t, <-tokens != sent, "a stub's call begins at once")
+}

@@ -1,0 +1,19 @@
+# A gRPC request that left after its token
+
+**Found by** an independent model testing the Go client.
+
+**How it showed.** A caller opened a server's stream with `NewStream`, wrote a key, and then sent its one request. The handler read the old value.
+
+**Cause.** The token left with `NewStream`. Only a call that streams its requests had a mark.
+
+| option | verdict |
+| --- | --- |
+| Give every such call a mark | Each callee would pay a sync, and fail in a cut. |
+| Refuse the request if the session has moved | Parallel calls move a shared session all the time. |
+| **Begin the call with its request** | Chosen. A caller that waits for a header or a reply first gets the mark. |
+
+**Cost.** An error in reaching the server comes from the first `SendMsg`, and not from `NewStream`. So a generated stub's call, which has the option `StaticMethod` and sends at once, begins as before. Interceptors that retry or count those errors are then left alone.
+
+**What is left.** An interceptor that writes between such a stub's `NewStream` and its request. `TestAStubsRequestComesWithAWriteOfAnInterceptor` is expected to fail.
+
+**Tests.** Those in `wpgrpc/late_test.go`.
