@@ -18,4 +18,4 @@
 
 ## Django under ASGI
 
-An independent model testing the Python middleware found the same for a plain page of 70 KiB. Django's ASGI handler cuts each body into parts of 64 KiB, and the middleware took the first for a stream's. It now holds parts of just that size, in a body whose length is known and at most 4 MiB. Any other part leaves at once, so a real stream is not held up, unless it has such a length and such parts. The cost is a copy of the page. `test_page_that_django_sends_in_parts_is_no_stream` shows it.
+An independent model testing the Python middleware found the same for a plain page of 70 KiB. Django's ASGI handler cuts each body into parts of 64 KiB, and the middleware took the first for a stream's. It now holds the parts of a body whose length is known and at most 4 MiB, if the stack shows that Django is sending a response that is no stream. At first it went by the parts' size alone, and an independent model showed that this held back slow downloads. The cost is a copy of the page. `test_page_that_django_sends_in_parts_is_no_stream` shows it.

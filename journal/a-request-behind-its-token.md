@@ -12,7 +12,7 @@
 | Refuse the request if the session has moved | Parallel calls move a shared session all the time. |
 | **Begin the call with its request** | Chosen. A caller that waits for a header or a reply first gets the mark. |
 
-**Cost.** An error in reaching the server comes from the first `SendMsg`, and not from `NewStream`. So a generated stub's call, which has the option `StaticMethod` and sends at once, begins as before. Interceptors that retry or count those errors are then left alone.
+**Cost.** An error in reaching the server comes from the first `SendMsg`, and not from `NewStream`. So a generated stub's call, which has the option `StaticMethod` and sends at once, begins as before. Interceptors that retry or count those errors are then left alone. An independent model showed that older stubs lack that option, and lost their retries as a server restarted. So a call on a connection that is not ready also begins at once, with a mark, which costs its callee a sync.
 
 **What is left.** An interceptor that writes between such a stub's `NewStream` and its request. `TestAStubsRequestComesWithAWriteOfAnInterceptor` is expected to fail.
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	pb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/status"
 
@@ -25,6 +26,10 @@ func telling(t *testing.T, dialOpts ...grpc.DialOption) (*grpc.ClientConn, <-cha
 }
 
 func openByHand(ctx context.Context, conn *grpc.ClientConn) grpc.ClientStream {
+	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
+		conn.Connect()
+		conn.WaitForStateChange(ctx, state)
+	}
 	return testutil.Must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.TestService_StreamingOutputCall_FullMethodName))
 }
 
@@ -61,6 +66,18 @@ func TestAStreamThatCannotBeginSaysSoAtEachUse(t *testing.T) {
 		if status.Code(err) != codes.Canceled {
 			t.Errorf("got %v", err)
 		}
+	}
+}
+
+func TestAStreamWithNoConnectionBeginsAtOnceAndMissesNoWrite(t *testing.T) {
+	conn, _ := telling(t)
+	ctx, desc := sessiontest.Begin(t), &grpc.StreamDesc{ServerStreams: true}
+	stream := testutil.Must(conn.NewStream(ctx, desc, pb.TestService_StreamingOutputCall_FullMethodName))
+	sessiontest.Write(ctx, t, 1)
+	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), client.ErrLateCall)
+	want(t, conn.Close(), nil)
+	if _, err := conn.NewStream(ctx, desc, pb.TestService_StreamingOutputCall_FullMethodName); err == nil {
+		t.Error("a stream began on a closed connection")
 	}
 }
 

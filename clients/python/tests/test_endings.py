@@ -19,6 +19,7 @@ import pytest
 import werkzeug.serving
 from conftest import fails
 from django.core.handlers.asgi import ASGIHandler
+from django.http import HttpResponse, StreamingHttpResponse
 from fastapi.middleware.gzip import GZipMiddleware
 from fastapi.responses import FileResponse, StreamingResponse
 
@@ -234,13 +235,19 @@ def test_dependency_comes_back_with_a_stream_that_has_no_body(status: int, heade
     assert "later" in asyncio.run(call()).headers[HEADER]
 
 
-@pytest.mark.parametrize(("size", "marked"), [(70 << 10, False), (128 << 10, False), (5 << 20, True)])
+@pytest.mark.parametrize(
+    ("size", "streams", "marked"),
+    [(70 << 10, False, False), (128 << 10, False, False), (128 << 10, True, True), (5 << 20, False, True)],
+)
 @pytest.mark.usefixtures("fake")
-def test_page_that_django_sends_in_parts_is_no_stream(size: int, marked: bool) -> None:
+def test_page_that_django_sends_in_parts_is_no_stream(size: int, streams: bool, marked: bool) -> None:
     async def page(_scope: asgi.Message, _receive: asgi.Receive, send: asgi.Send) -> None:
-        await send({"type": "http.response.start", "status": 200, "headers": [(b"content-length", b"%d" % size)]})
-        for part, last in ASGIHandler.chunk_bytes(body):
-            await send({"type": "http.response.body", "body": part, "more_body": not last})
+        headers = {"content-length": size, "content-type": "text/html"}
+        response = StreamingHttpResponse(parts(), headers=headers) if streams else HttpResponse(body, headers=headers)
+        await object.__new__(ASGIHandler).send_response(response, send)  # a whole handler needs settings
+
+    async def parts() -> AsyncIterator[bytes]:
+        yield body
 
     async def call() -> httpx.Response:
         async with httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(page, ["/*"]))) as browser:

@@ -1,6 +1,7 @@
 """Middleware for ASGI applications, such as FastAPI's and Django's."""
 
 import asyncio
+import inspect
 import math
 import sys
 from collections.abc import Awaitable, Callable, Iterable, MutableMapping
@@ -29,8 +30,7 @@ Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 Application = Callable[[Message, Receive, Send], Awaitable[None]]
 
-# Django and Starlette cut a whole body into parts of this size. As a stream it would leave a browser a lasting mark.
-_PAGE_PART_BYTES, _MAX_PAGE_BYTES = 64 << 10, 4 << 20
+_MAX_PAGE_BYTES = 4 << 20  # how much of a Django page is held, and so copied
 
 
 class Middleware:
@@ -109,6 +109,14 @@ class Middleware:
                 await asyncio.sleep(0)  # uvloop closes the socket only then, and the server would first end the body
 
 
+def _in_django_page() -> bool:
+    """Django sends a whole body in parts of 64 KiB. Taken for a stream, it would leave a browser a lasting mark."""
+    frame = inspect.currentframe()
+    while frame and frame.f_code.co_qualname != "ASGIHandler.send_response":
+        frame = frame.f_back
+    return frame is not None and getattr(frame.f_locals.get("response"), "streaming", None) is False
+
+
 def _renewing(receive: Receive, renew: Callable[[], None]) -> Receive:
     ended = False
 
@@ -181,7 +189,9 @@ class _Response:
         if self._held and not part and self._is_bodiless(self._held):
             return  # the header would be the whole response
         fits = len(self._parts) + len(part) < self._route.whole_bytes
-        is_page = len(part) == _PAGE_PART_BYTES and len(self._parts) + len(part) + self._bytes_left <= _MAX_PAGE_BYTES
+        is_page = (
+            self._held and len(self._parts) + len(part) + self._bytes_left <= _MAX_PAGE_BYTES and _in_django_page()
+        )
         if self._held and not self._in_background and (is_page or (fits and self._route.is_unfinished())):
             self._parts += part
         else:
