@@ -9,9 +9,11 @@
 | A `DEL` from before 24 carts were made erased them all, when it arrived after the start. | A halted home mended nothing, and no result whose version lay below the loss. A version lies a minute before its decision. | A home mends unless the loss hides values or may yet be withdrawn. A mend grants nothing, so it need not wait for the operator. |
 | The same for 40 holds, after a *former* home's start. | The heir judged by the loss in that home's latest release, which came after the keys had moved. | The same rule. |
 
+The third fix at first lifted its mends too, and a second independent model had one bury a message from after the hold. A mend now takes the lower version; `TestAMendAfterAStartFromCopiesBuriesNoLaterMessage` shows that.
+
 **Cost.** A replica looks each set's and delete's key up before it logs that. A retry of a write that was made before the loss can get `BADID`, which says that an earlier copy may have been made.
 
-**Tests.** The last four stories of `restoreddecisions_test.go`, each with disks that can prove that they are whole and with disks that cannot. A first fix passed with the former, and the model's scripts still failed: real processes take the second way. Its three scripts pass now.
+**Tests.** The last five stories of `restoreddecisions_test.go`, each with disks that can prove that they are whole and with disks that cannot. A first fix passed with the former, and the model's scripts still failed: real processes take the second way. Its three scripts pass now.
 
 ## What is left
 

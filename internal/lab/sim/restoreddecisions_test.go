@@ -172,3 +172,23 @@ func TestAHoldOutlastsAnEarlierDeleteThatArrivesAfterAStartFromCopies(t *testing
 		w.expectReply(home[0], w.seatDecision("SET", "again", "NX"), "")
 	})
 }
+
+func TestAMendAfterAStartFromCopiesBuriesNoLaterMessage(t *testing.T) {
+	forMovedDirectories(t, func(w *world, move func([]*machine)) {
+		home, far := w.regions[0], w.regions[1]
+		w.runFor(second)
+		mend := w.cutBetween(home, far)
+		w.insist(far[0], w.seatOp(gateway.Del, nil))
+		w.runFor(10 * ms)
+		w.expectReply(home[0], w.seatDecision("SET", "held", "NX"), "OK")
+		w.runFor(10 * ms)
+		message := w.stampAt(home[0])
+		move(home)
+		mend()
+		w.awaitReady()
+		w.runFor(3 * second)
+		w.expectSeat("held")
+		w.insist(home[0], asStep(w.seatOp(gateway.Set, []byte("sold")), message, 0))
+		w.expectSeat("sold")
+	})
+}

@@ -21,7 +21,7 @@ type cell struct {
 	retimed stamp.Version
 	past    stamp.Vector
 	now     stamp.Time
-	// version and dates are those of the result, and idleVersion is its version if nothing has changed; see place.go.
+	// version and dates are those of the result, and idleVersion is its version unless it is rewritten; see place.go.
 	version, idleVersion stamp.Version
 	dates                mvcc.Dates
 	// marked says that an atomic write may beat the base. Unsure says that the key has no value here, but
@@ -29,8 +29,9 @@ type cell struct {
 	marked, unsure bool
 	// row says that the value is still a copy of a database row, which must not come to pass for a written one.
 	row bool
-	// changed says that a command has changed the state, and hasResult that the batch writes the key.
-	changed, hasResult bool
+	// changed says that the state has changed, and rewritten that a command did that, and no mere mend.
+	// hasResult says that the batch writes the key.
+	changed, rewritten, hasResult bool
 	// hasReceipt says that a call of the key gets one.
 	hasReceipt bool
 }

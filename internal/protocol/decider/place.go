@@ -30,7 +30,7 @@ func (d *Decider) lift(base *mvcc.Record, marks []wire.KeyMark, b *batch) stamp.
 	return lift
 }
 
-// versionsAfter returns those of a result that changes its key, and of one that does not.
+// versionsAfter returns those of a result whose call changes its key, and of any other, such as a mend.
 //
 // The first lies above the stray results of a loss, and so above the writes from before that; see Buries. The second
 // must beat no write, and such writes are still taken if the loss hides nothing. So it stays below

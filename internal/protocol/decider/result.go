@@ -11,7 +11,7 @@ import (
 // become takes the state that a command has left.
 func (c *cell) become(next keycmd.State) {
 	c.row = c.row && next.Found && !next.Replaced
-	c.state, c.changed = next, true
+	c.state, c.changed, c.rewritten = next, true, true
 }
 
 func (c *cell) result() wire.KeyRecord {
@@ -20,7 +20,7 @@ func (c *cell) result() wire.KeyRecord {
 		return wire.KeyRecord{Key: c.key, Record: c.retimedRow()}
 	}
 	record := mvcc.Record{Version: c.version, Type: table.DecidedString + table.Type(s.Type), Value: s.Value, Expires: s.Deadline}
-	if !c.changed {
+	if !c.rewritten {
 		record.Version = c.idleVersion
 	}
 	if !s.Found {
