@@ -160,7 +160,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-hold-after-an-import](a-hold-after-an-import.md) | a hold from after the export, and rows that undid deletes | open |
 | [a-value-that-two-regions-restored](a-value-that-two-regions-restored.md) | an `EXPIRE` with no effect | fixed |
 | [a-restore-that-ended-the-fallback](a-restore-that-ended-the-fallback.md) | `UNAVAILABLE` for an application of rows | fixed |
-| [a-listing-of-many-waits](a-listing-of-many-waits.md) | `TRYAGAIN` for `KEYS` in an idle cluster | fixed |
+| [a-listing-of-many-waits](a-listing-of-many-waits.md) | `TRYAGAIN` for `KEYS` in an idle cluster | fixed, but for a starved machine |
 | [a-survey-by-a-stopping-node](a-survey-by-a-stopping-node.md) | advice to give `--gone` for a healthy region | fixed |
 | [transfers-that-stay-open](transfers-that-stay-open.md) | what was tried for each | open |
 
