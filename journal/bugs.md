@@ -88,7 +88,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-slow-readers-decisions](a-slow-readers-decisions.md) | `BUSY` for a client that reads slowly | fixed |
 | [five-ways-to-lose-a-decision](five-ways-to-lose-a-decision.md) | a decision that was given up, two deletes, a forgotten `EXPIRE`, and a message above a set | three fixed, one in part; one cannot be |
 | [decisions-after-a-start-from-copies](decisions-after-a-start-from-copies.md) | writes and holds that were lost after directories were moved | fixed in part |
-| [deletes-that-a-result-did-not-overrule](deletes-that-a-result-did-not-overrule.md) | a message's hold, and a decided delete, that an earlier `DEL` undid | fixed |
+| [deletes-that-a-result-did-not-overrule](deletes-that-a-result-did-not-overrule.md) | a message's hold, and a decided delete, that an earlier `DEL` undid | the second is fixed; an attempt at the first failed |
 | [a-watch-of-an-evicted-value](a-watch-of-an-evicted-value.md) | `EXEC` on a value that its `WATCH` had found missing | fixed |
 | [a-home-whose-clock-lags](a-home-whose-clock-lags.md) | an earlier delete that erased a hold just after a restart | open; one attempt failed |
 | [three-leads-that-were-no-bugs](three-leads-that-were-no-bugs.md) | a far `DEL`, a pipelined `WP.SET`, and a refusal's promise | no bugs |

@@ -8,9 +8,9 @@
 
 **Cause.** The value counted as created at the message's stamp.
 
-**Fix.** It counts as created when its batch ran, and a delete or a fill from before that is overruled. The outcome is the one that the key would have had if the delete had arrived first. Another message's write is still judged by the two stamps, so the message's own later delete releases the hold.
+**Tried:** to count it as created when its batch ran. That cured the script. But the mend then lay above the delete, and so above the message's own later steps. A second independent model had a worker sell or release the seat as its step 1, and then read `held` again for good, 35 times of 40. That breaks a session's own order, and is worse, so it was taken out.
 
-**Tests.** `TestDecisionsOfAMessageOutlastADeleteFromAfterItsStamp` fails without the fix. `TestDecisionsOfAMessageGiveWayToItsOwnLaterDelete` guards the other side.
+**Tests.** `TestAMessagesHoldOutlastsADeleteFromAfterItsStamp` is expected to fail. `TestDecisionsOfAMessageGiveWayToItsOwnLaterDelete` guards the other side.
 
 ## A decided delete
 

@@ -97,3 +97,16 @@ func TestAHoldOutlastsAnEarlierDeleteJustAfterItsHomeHasRestarted(t *testing.T) 
 		w.expectSeat("held")
 	})
 }
+
+func TestAMessagesHoldOutlastsADeleteFromAfterItsStamp(t *testing.T) {
+	expectFailure(t, "a hold with a message's ID", "wrong value", Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.across(func(home, far *machine) {
+			message := w.stampAt(home)
+			w.runFor(10 * ms)
+			w.insist(far, w.seatOp(gateway.Del, nil))
+			w.runFor(10 * ms)
+			w.expectReply(home, asStep(w.seatDecision("SET", "held", "NX"), message, 0), "OK")
+		})
+		w.expectSeat("held")
+	})
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -444,27 +443,6 @@ func TestDecisionsThatDeleteOutlastADeleteAndAMessageThatCrossThem(t *testing.T)
 				w.runFor(gap)
 				w.attempt(far, asStep(blindWrites["a set"], message, 0))
 				w.expectSeat("")
-			})
-		})
-	}
-}
-
-func TestDecisionsOfAMessageOutlastADeleteFromAfterItsStamp(t *testing.T) {
-	atomic := gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
-	for name, del := range map[string]gateway.Op{"a delete": blindWrites["a delete"], "an atomic delete": atomic} {
-		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
-				var held *gateway.Op
-				w.across(func(home, far *machine) {
-					message, del := w.stampAt(home), del
-					w.runFor(10 * ms)
-					del.ID = w.seatOp(gateway.Del, nil).ID
-					miss := w.insist(far, gateway.Op{Keys: [][]byte{seat}, Load: new(wire.LoadOptions), Token: w.insist(far, del).Token})
-					w.insist(far, gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("row"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
-					w.runFor(10 * ms)
-					held = w.insist(home, asStep(w.seatDecision("SET", "held", "NX"), message, 0))
-				})
-				w.expectHeldThroughout(held, w.machines)
 			})
 		})
 	}

@@ -74,11 +74,7 @@ func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
 		cell.dates.Source = stamp.Version{}
 	}
 	if !next.Found || !cell.state.Found {
-		at := c.date(b).Time
-		if !c.Unnamed { // a message's date is its stamp, which may be a minute old
-			at = max(at, b.Time)
-		}
-		cell.dates.Created = stamp.Version{Time: min(at, d.Env.Now)}
+		cell.dates.Created = stamp.Version{Time: min(c.date(b).Time, d.Env.Now)}
 	}
 	if date := c.date(b); last.Less(date) {
 		*last = date

@@ -146,7 +146,7 @@ func (rd *Reading) showMarks(hash uint64, key []byte) (marked bool) {
 			continue
 		}
 		found := wire.KeyMark{Key: len(reply.Values), Mark: mark}
-		if mvcc.MayOverrule(&rd.key.Record, mark.Version) {
+		if mvcc.Outdates(&rd.key.Record, mark.Version) {
 			found.First = rd.keys.MarkingOf(hash, key, mark.Version)
 		}
 		reply.Marks, marked = append(reply.Marks, found), true

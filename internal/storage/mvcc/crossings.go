@@ -15,18 +15,10 @@ import (
 // a message's write from before its date, and a delete that was logged before its value was created or deleted. Both fit in
 // ahead of the result. So does a fill, unless it follows another write.
 func Overrules(result, r *Record) bool {
-	if Decided(r) || !MayOverrule(result, r.Version) {
+	if Decided(r) || !Outdates(result, r.Version) {
 		return false
 	}
-	if OfMessage(r) {
-		return Outdates(result, r.Version)
-	}
-	return r.Flags&Filled != 0 || r.Flags == Dead && r.Expires != 0 && r.Expires < DatesOf(result).Created.Time && !Evicted(r)
-}
-
-// MayOverrule reports whether a result could overrule some write of a version. That of a message is dated before its creation.
-func MayOverrule(result *Record, version stamp.Version) bool {
-	return Outdates(result, version) || Decided(result) && result.Version.Less(version) && version.Time < DatesOf(result).Created.Time
+	return r.Flags&Filled != 0 || OfMessage(r) || r.Flags == Dead && r.Expires != 0 && r.Expires < DatesOf(result).Created.Time && !Evicted(r)
 }
 
 // Crossings has the results that a Store has lost, or is about to, to writes that they overrule.
@@ -88,9 +80,6 @@ func (k *KeptResult) meet(r *Record) {
 	case r.Flags&Filled != 0 || h.ofMessage:
 		if k.giveWayTo(h.valued); h.ordinaryLoggedAt() >= DatesOf(&k.Record).Created.Time {
 			k.giveWayTo(h.ordinary) // even if it is a delete
-		}
-		if h.ofMessage && !Overrules(&k.Record, r) {
-			k.giveWayTo(r.Version)
 		}
 	case k.overrules(r), r.Flags == Dead && r.Version.Less(k.Highest):
 		// The deletes that it has replaced fit in ahead of it.
