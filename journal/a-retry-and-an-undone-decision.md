@@ -22,11 +22,11 @@ An independent model testing the fix found these, and each has a test.
 | how it showed | fix |
 | --- | --- |
 | A retry was refused its own hold, whose value was a time and so differed between runs. | The doubt carries a digest of the first value, and the key is compared with that. |
-| A job was pushed twice: the retry had trimmed the list, and a consumer had emptied it. | Only a command that may remove something starts the checks, and a missing key alone no longer counts. |
+| A job was pushed twice: the retry had trimmed the list, and a consumer had emptied it. | Only a command that may have removed something starts the checks, by its name and its reply, and a missing key alone no longer counts. |
 | A hard time limit ended the task in `finally`, and the held retry was lost, even with `acks_late`. | Such a task's retry is sent at once. |
 
 ## What is left
 
-Nobody can tell what a script stored. Its first reply is believed unless the retry removed the whole key, by anything but the same script. `test_retry_believes_no_scripts_hold_that_it_has_released_in_part` is expected to fail. A retry that is given its own `producer` or `connection`, or whose task has a hard time limit, is not held back. The check then catches a released `set_if_absent`, unless the retry overtakes the release. A worker that dies in `finally` without `acks_late` loses a held retry. A member that a consumer has taken is added again if the retry first ran a script or a removal on that key.
+Nobody can tell what a script stored. Its first reply is believed unless the retry removed the whole key, by anything but the same script. `test_retry_believes_no_scripts_hold_that_it_has_released_in_part` is expected to fail. A retry that is given its own `producer` or `connection`, or whose task has a hard time limit, is not held back. The check then catches a released `set_if_absent`, unless the retry overtakes the release. A worker that dies in `finally` without `acks_late` loses a held retry. The first reply of a push is believed if the retry has only shortened the list, and that of any decision if the retry has popped or trimmed its effect away. A member that a consumer has taken is added again if the retry first ran a script or a removal on that key.
 
 **Tests.** `test_retry_believes_no_hold_that_its_task_releases_after_sending_it`, `test_retry_repeats_no_reply_to_what_on_retry_has_undone`, `test_retry_believes_no_hold_that_a_rival_has_taken_over` and `test_retry_decides_anew_only_what_it_has_undone`.

@@ -428,7 +428,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-reset-that-uvloop-put-off](a-reset-that-uvloop-put-off.md) | a broken stream that looked whole | fixed |
 | [a-value-in-another-cluster](a-value-in-another-cluster.md) | a fallback that another cluster's value ended | fixed |
 | [a-soft-limit-during-a-send](a-soft-limit-during-a-send.md) | a Celery retry with an old token | fixed |
-| [a-request-behind-its-token](a-request-behind-its-token.md) | a gRPC request that missed a write | fixed, but for interceptors |
+| [a-request-behind-its-token](a-request-behind-its-token.md) | a gRPC request that missed a write | fixed in part |
 | [raw-headers-with-an-old-token](raw-headers-with-an-old-token.md) | a Node.js proxy's old token | fixed |
 | [a-cookie-for-a-partly-resolved-mark](a-cookie-for-a-partly-resolved-mark.md) | a cookie that got `BADTOKEN` | fixed |
 | [a-touch-that-undid-a-login](a-touch-that-undid-a-login.md) | four faults of the Express store | fixed |

@@ -26,6 +26,6 @@ A model compared each sentence of the README's known issues with the tests that 
 | A Django constant that has just expired in a cut, and the wait under Granian | Ordinary tests demand both waits. |
 | redis-py's own races as it reads the slots, its versions before 7.4, its `address_remap`, and a `WATCH` that valkey-glide leaves behind | The races show by chance, and CI has no valkey-glide. `address_remap` is not written. |
 | redis-py's `address_remap`, which was tried | A script showed it at a cut in 8 runs of 8. But it needs the node to notice the cut, which a stalled one may not, and it took over a minute there. At a drain it showed in 0 of 8. |
-| A Celery task with a hard time limit that undoes a decision after `retry` | Not written. |
+| A Celery task with a hard time limit that undoes a decision after `retry`, and a retry that pops or trims its own item | Not written. |
 | Wall clocks that are all fast | An ordinary test demands the early end, which no node can avoid. |
 | `KEYS` on a machine that is short of CPU | It shows by chance. |

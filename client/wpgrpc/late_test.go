@@ -69,16 +69,27 @@ func TestAStreamThatCannotBeginSaysSoAtEachUse(t *testing.T) {
 	}
 }
 
-func TestAStreamWithNoConnectionBeginsAtOnceAndMissesNoWrite(t *testing.T) {
+func TestAStreamWithNoConnectionBeginsAtOnce(t *testing.T) {
 	conn, _ := telling(t)
 	ctx, desc := sessiontest.Begin(t), &grpc.StreamDesc{ServerStreams: true}
 	stream := testutil.Must(conn.NewStream(ctx, desc, pb.TestService_StreamingOutputCall_FullMethodName))
-	sessiontest.Write(ctx, t, 1)
-	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), client.ErrLateCall)
+	sessiontest.Write(ctx, t, 1) // as by a parallel call, which must not end this one
+	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), nil)
 	want(t, conn.Close(), nil)
 	if _, err := conn.NewStream(ctx, desc, pb.TestService_StreamingOutputCall_FullMethodName); err == nil {
 		t.Error("a stream began on a closed connection")
 	}
+}
+
+// This shows a bug that is still open.
+func TestAConnectionsFirstRequestComesWithAWriteFromAfterItsStreamWasMade(t *testing.T) {
+	conn, tokens := telling(t)
+	ctx := sessiontest.Begin(t)
+	stream := testutil.Must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.TestService_StreamingOutputCall_FullMethodName))
+	sessiontest.Write(ctx, t, 1)
+	sent := exported(ctx)
+	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), nil)
+	testutil.ExpectFailure(t, <-tokens != sent, "a call with no connection begins at once")
 }
 
 // This shows a bug that is still open.

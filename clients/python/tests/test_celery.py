@@ -139,10 +139,10 @@ def hold_with_the_runs_number(task: Any, key: str) -> bool:
 
 
 @app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
-def enqueue(task: Any, key: str) -> int:
+def enqueue(task: Any, key: str, first: str) -> int:
     if task.request.retries:
         cache.using(Session()).do(key, "SREM", "job")  # a consumer
-    cache.do(key, "PERSIST", write_id=MessageId(task.request.headers, step=0))
+    cache.do(key, *first.split(), write_id=MessageId(task.request.headers, step=0))
     with first_reply_is_lost(task):
         cache.do(key, "SADD", "job", write_id=MessageId(task.request.headers, step=1))
     return int(cache.do(key, "SCARD"))
@@ -411,9 +411,10 @@ def test_retry_knows_its_own_hold_though_it_has_another_value() -> None:
 
 
 @pytest.mark.usefixtures("fake")
-def test_retry_adds_nothing_again_that_a_consumer_has_taken() -> None:
+@pytest.mark.parametrize("first", ["PERSIST", "SREM job"])
+def test_retry_adds_nothing_again_that_a_consumer_has_taken(first: str) -> None:
     with Session():
-        assert outcome(enqueue.delay("jobs")) == 0
+        assert outcome(enqueue.delay(f"jobs {first}", first)) == 0
 
 
 @pytest.mark.usefixtures("fake")
@@ -448,6 +449,8 @@ SCRIPTS = {
         ("HSET other v", "HDEL f, HINCRBY f 1, HGET f", "1 1"),
         ("SADD other", "SREM m, SADD m, SCARD", "1 2"),
         ("ZADD 1 other", "ZREM m, ZADD NX 0 m, ZCARD", "1 2"),
+        ("GET", "LREM 0 a, RPUSH a, LLEN", "1 1"),
+        ("ZADD 1 other", "ZREMRANGEBYSCORE 7 7, ZADD 7 m, ZCARD", "1 2"),
         # These undo nothing.
         ("GET", "PERSIST, SET ada NX, GET", "OK ada"),
         ("GET", "PERSIST, take, GET", "1 ada"),

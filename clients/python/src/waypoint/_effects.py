@@ -14,6 +14,7 @@ _STORE = frozenset(
     b"SET SETNX INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND LPUSH RPUSH "
     b"HSET HSETNX HMSET HINCRBY HINCRBYFLOAT SADD ZADD ZINCRBY".split()
 )
+_REMOVE = frozenset(b"UNLINK HDEL SREM LREM ZREM ZREMRANGEBYSCORE ZREMRANGEBYRANK ZREMRANGEBYLEX".split())
 _SCRIPTS = (b"EVAL", b"EVALSHA")
 _ZADD_OPTIONS = (b"NX", b"XX", b"GT", b"LT", b"CH", b"INCR")
 
@@ -32,7 +33,11 @@ def may_remove(command: Sequence[Word]) -> bool:
     name = _upper(command[0])
     if name in (b"EXPIRE", b"PEXPIRE", b"EXPIREAT", b"PEXPIREAT"):
         return any(_upper(time).startswith((b"0", b"-")) for time in command[1:2])
-    return name in (b"UNLINK", b"HDEL", b"SREM", b"ZREM", *_SCRIPTS)
+    return name in _REMOVE or name in _SCRIPTS
+
+
+def has_removed_nothing(command: Sequence[Word], reply: object) -> bool:
+    return _upper(command[0]) in _REMOVE and reply == 0
 
 
 def digest_of(command: Sequence[Word]) -> str:

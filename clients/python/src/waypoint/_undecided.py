@@ -8,7 +8,7 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from ._doubt import did_nothing
-from ._effects import Ask, digest_of, has_replaced, is_gone, is_hold, is_undone_by, may_remove
+from ._effects import Ask, digest_of, has_removed_nothing, has_replaced, is_gone, is_hold, is_undone_by, may_remove
 from ._io import Word
 from .errors import WaypointError
 from .session import Session
@@ -70,12 +70,15 @@ async def write(session: Session, words: Sequence[Word], run: Run, run_with_own_
         return (await run_with_own_id([*words[:3], *question]))[1]
 
     has_written = doubts is not None and keys[0] in doubts.written
+    unwritten = [each for each in list(session._doubts.values()) if keys[0] not in each.written]
     for each in list(session._doubts.values()):
         await _watch(each, keys[0], name, command, ask)
     if doubts is None:
         reply = await run(words)
     else:
         reply = await _decide(doubts, name, words, run, ask if has_written or is_hold(command) else None)
+    for each in unwritten if has_removed_nothing(command, reply[1]) else ():
+        each.written.pop(keys[0], None)
     if not isinstance(reply[1], WaypointError) and has_replaced(command, reply[1]):
         _end(session, keys, but="", earlier_runs=True)
     return reply
