@@ -16,6 +16,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [an-atomic-write-born-expired](an-atomic-write-born-expired.md) | a slow clock, and `LATE` | fixed |
 | [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
+| [a-write-behind-far-decisions](a-write-behind-far-decisions.md) | an abandoned pipeline that undoes later writes | open; two fixes refused sound writes |
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
 | [refused-in-a-short-stall](refused-in-a-short-stall.md) | sound writes that were taken for abandoned ones | open |
 | [acknowledged-by-a-redelivery](acknowledged-by-a-redelivery.md) | a plain read missed a write that only a peer had confirmed | fixed |
@@ -451,4 +452,5 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-planned-restart-that-ended-streams](a-planned-restart-that-ended-streams.md) | `LOST` after `restart --together` | fixed |
 | [sessions-that-a-cut-stranded](sessions-that-a-cut-stranded.md) | sessions that no region would serve | fixed in part |
 | [a-write-that-outran-its-past](a-write-that-outran-its-past.md) | a refusal with no fault | fixed |
+| [the-ttl-of-a-large-value](the-ttl-of-a-large-value.md) | `ERR` for `Expire` of a value of over 1 MiB | open |
 | [needless-refusals](needless-refusals.md) | where each needless refusal stands | open |

@@ -4,7 +4,7 @@ A model compared each sentence of the README's known issues with the tests that 
 
 | case | why |
 | --- | --- |
-| An abandoned write in a slow pipeline of writes | Not written. It needs a node that is kept busy for a known time. |
+| An abandoned write that waits for its connection's window, or behind writes on a busy node | The first [shows on real processes](a-write-behind-far-decisions.md#test), but a stall could hide it. The second needs a node that is kept busy for a known time. A plain pipeline to a far home has a test. |
 | An expiry or an import after `evict` was turned off under an earlier release | It needs that release's program, or a new fixture. |
 | A warm of age zero at a far node, a `Set` that is missed after a leap, and a write that waits for a clock which was not read for a minute | Not written. Each has a test with another trigger: a stall, a restart, and a clock over 10 s slow. |
 | A lost history's token after a second restore behind a cut | It is [known only from reading](a-lost-history-and-a-later-recovery.md), and the story passes. |
@@ -14,9 +14,9 @@ A model compared each sentence of the README's known issues with the tests that 
 | An export through a stalling node or past 40 silent HTTP ports, and replicas that differ on a dispute after an upgrade | Not written. They take uneven evictions, a large region, or two releases. |
 | On Python 3.11, a thread that starts a generator as another is freed; the fakes' unstamped messages | Not written. |
 | A `SET` that waited behind a partition, and is lost to a decision after a start from copies | It is [known only from reading](decisions-after-a-start-from-copies.md#what-is-left). Not written, for lack of time. |
-| A decision that changes only the TTL of a value of over 1 MiB gets `ERR` | An independent model testing the clients showed it on real processes. A result carries the whole value, and a batch has no room for 4 MiB. There was no time for a fix or a test. |
+| Django's `add` on a value of over 2 MiB | Not written. The [same row's change of TTL](the-ttl-of-a-large-value.md) has a test. |
 | A needless `STALE` for a warm of age zero | Not written. |
-| Pipelines of large reads, or of `WP.DO` with `ID *`, that pass the bound on memory | They were [measured](windows-that-ignored-replies.md), but a busy machine times the calls out first. Another trigger of that row has a script. |
+| Hundreds of pipelines of large reads that pass the bound on memory | They were [measured](windows-that-ignored-replies.md), but a busy machine times the calls out first. That row's large commands and its `WP.DO` with `ID *` have tests. |
 | A new node whose only whole peer answers and delivers nothing | Not written. It took relays, and a link that drops only large packets. |
 | An import that fails while a scope's first region is down | Not written. It takes four regions, and over a minute. |
 | Second reads that are refused while a region returns in parts | One random schedule on real processes showed it, and was not reduced to a story. |

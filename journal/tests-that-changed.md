@@ -660,3 +660,12 @@ We also tried to fail every needless request for a resend, and not only those in
 | The oracle's `isLate` | One request from each node, which 2ca5181a never made. Outages have too few slow calls to test the 100 ms. | [No node can do without it](late-and-early-writes-beside-decisions.md#why-each-node-asks-once). |
 | `outgoing.test.ts` | A second fallback is dropped after a call of under 5 s. | That is [deliberate](a-fallback-with-the-same-text.md). |
 | `slowServer`, `wantReadsAt`, the crowd on real servers, and four tests of short stalls | They repeat a step, as at 2ca5181a. | A stall rightly changes their outcomes. |
+
+## A check of d92ef16f and d0ff92db
+
+A model that had written neither change read both.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestACheckpointThatLeavesOutWhatItHadWrittenLacksNothing` | Its last lines moved into `expectKeysAfterACrashOfAll`. | As strict, by reading. The helper has the same crash, wait and read of every key, and gets the same numbers. |
+| `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s, and not with its calls' own replies. | As strict in two trials. It has the same 400 calls, threshold, 3 s and assertions. If a client's unread replies do not make its decisions wait, the old test fails with 193 refusals, and the new with 287. If a connection's decisions may exceed its share of the budget, both pass. |

@@ -23,4 +23,8 @@ An independent model testing the fix sent such pipelines to a far home. A thousa
 
 Input that waits for the window is not dated, as input behind a timeout or a plain read is. So any smaller window lets more writes without an ID land late. The half for reads went too, since a write can wait behind those for 5 s. That was reasoned, and not shown.
 
-A fix must first guard the writes that have waited for the window. By reading, those beyond the first 1,024 of a pipeline lack that guard today, which is one of the [late writes](../docs/guarantees.md#late-writes). One run of 8,000 did not show it.
+A fix must first guard the writes that have waited for the window. Those beyond the first 1,024 of a pipeline [lack that guard today](a-write-behind-far-decisions.md).
+
+## Test
+
+`TestUnreadRepliesOfWritesWithoutAnIDKeepToTheirBound` is expected to fail. In virtual time, where no call times out, one connection holds 120 MiB of replies. Its limit of unread replies and its window allow 96. With the fix that was taken out, it passes.
