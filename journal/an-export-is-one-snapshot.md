@@ -44,7 +44,7 @@ Such a file restores a write without its dependency, and the command exited 0. T
 
 - **A busy shard borrows.** A frozen replica may pass its even share while its node is within the sum of the shares. On 256 MiB and 200,000 keys, about 120 changes of one sorted set of 2,000 members lost the snapshot before, and do not now.
 - **An export to a file begins again,** twice, once the old freeze has lapsed. Beside a burst of 3 s, its second try was a snapshot.
-- **It then fails,** but only after it has finished the file and put it in place. So a full cache still has a backup, and its operator knows what kind. `--allow-torn` accepts it.
+- **It then fails,** but only after it has saved its rows as `FILE.torn`. So a full cache still has a backup, and its operator knows what kind. At first the torn file replaced the old one. An independent model testing the change saw a failed command destroy the last sound backup, against the manual; `TestATornExportLeavesTheLastBackup` shows that. `--allow-torn` accepts it.
 
 **Cost.** A script that exports a full, busy cache must add that flag, and takes 11 s and two broken tries longer. Beyond the room, the failure is a needless refusal.
 

@@ -34,7 +34,7 @@ type exportCmd struct {
 	clusterFlags
 	Region    string `help:"The region to read (default: that of --addr, or else the first)."`
 	Partial   bool   `xor:"whole" help:"Save what can be had, though a region or a node does not answer. The file is then not one snapshot either."`
-	Snapshot  bool   `xor:"whole" help:"Stop, and keep the old file, if so much is written meanwhile that the new one cannot be one snapshot."`
+	Snapshot  bool   `xor:"whole" help:"Stop at once if so much is written meanwhile that the export cannot be one snapshot."`
 	AllowTorn bool   `xor:"whole" help:"Succeed in that case, with a warning."`
 	sourceFlags
 }
@@ -46,7 +46,7 @@ const snapshotTries = 3
 var errTorn = errors.New("the export has every key, but is not one snapshot; run it at a quieter time, or accept that with --allow-torn")
 
 func (*exportCmd) Help() string {
-	return `The export has every write that any region had acknowledged before it began, or it fails. It is one snapshot of the region, or else it finishes its file and then fails.`
+	return `The export has every write that any region had acknowledged before it began, or it fails. It is one snapshot of the region, or else it is saved as FILE.torn, and the command fails.`
 }
 
 func (c *exportCmd) Validate() error {
@@ -81,12 +81,24 @@ func (c *exportCmd) tryForSnapshot(ctx context.Context, export func(ctx context.
 }
 
 func (c *exportCmd) exportToFile(ctx context.Context, onlySnapshot bool) error {
-	file, err := renameio.NewPendingFile(c.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(c.File)))
+	return saveExport(c.File, func(file io.Writer) error { return c.export(ctx, file, onlySnapshot) })
+}
+
+// saveExport puts a torn export beside the file, which may be the last sound backup.
+func saveExport(path string, export func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // it only removes what is unfinished
-	err = c.export(ctx, file, onlySnapshot)
+	err = export(file)
+	if errors.Is(err, errTorn) {
+		aside := path + ".torn"
+		if err := errors.Join(file.Sync(), os.Rename(file.Name(), aside)); err != nil {
+			return errors.Join(errTorn, err)
+		}
+		return fmt.Errorf("%w; it is saved as %s", errTorn, aside)
+	}
 	if whole(err) {
 		err = errors.Join(err, file.CloseAtomicallyReplace())
 	}

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -144,6 +146,25 @@ func TestAnExportToAFileBeginsAgainForItsSnapshot(t *testing.T) {
 				t.Errorf("with %d snapshots lost: %s; want %s", c.losses, got, c.want)
 			}
 		})
+	}
+}
+
+func TestATornExportLeavesTheLastBackup(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.jsonl")
+	save := func(rows string, end error) error {
+		return saveExport(path, func(file io.Writer) error {
+			testutil.Must(io.WriteString(file, rows))
+			return end
+		})
+	}
+	testutil.NoError(t, save("sound", nil))
+	if err := save("torn", errTorn); !errors.Is(err, errTorn) || !strings.Contains(err.Error(), path+".torn") {
+		t.Errorf("the export ended with %v", err)
+	}
+	for name, want := range map[string]string{path: "sound", path + ".torn": "torn"} {
+		if got, err := os.ReadFile(name); string(got) != want {
+			t.Errorf("%s holds %q (%v); want %q", name, got, err, want)
+		}
 	}
 }
 
