@@ -156,6 +156,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [a-row-that-a-decision-touched](a-row-that-a-decision-touched.md) | rows that were no longer cached, and results that were not compressed | open: a minute without fills |
 | [rows-after-a-lost-region](rows-after-a-lost-region.md) | an import took a used key for unused | fixed |
 | [an-export-is-one-snapshot](an-export-is-one-snapshot.md) | a file with a write but not its dependency, or without a region's writes | fixed; it fails if there is no room |
+| [an-import-that-crashed-nodes](an-import-that-crashed-nodes.md) | a refused `WP.RETAIN` that ended its node | fixed |
 | [holds-that-a-listing-missed](holds-that-a-listing-missed.md) | an export just after a healing | fixed |
 | [a-source-that-failed-over](a-source-that-failed-over.md) | a migration that deleted its own copies | fixed |
 | [a-hold-after-an-import](a-hold-after-an-import.md) | a hold from after the export, and rows that undid deletes | open |

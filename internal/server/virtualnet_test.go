@@ -35,11 +35,15 @@ type virtualCluster struct {
 	// cut makes the bytes between the regions vanish, for good.
 	cut       atomic.Bool
 	listeners map[string]*pipeListener
+	// sever closes every link between Hosts, for good, by ending linked.
+	sever  func()
+	linked context.Context
 }
 
 // startVirtual returns once every Host serves. Call it in a bubble.
 func startVirtual(t *testing.T) *virtualCluster {
 	c := &virtualCluster{t: t, all: map[string]*Server{}, listeners: map[string]*pipeListener{}}
+	c.linked, c.sever = context.WithCancel(context.Background())
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
 	cluster := &topology.Map{Cluster: rand.Uint32() | 1, Shards: 12}
 	for r := range stamp.Region(len(c.servers)) {
@@ -93,10 +97,11 @@ func (c *virtualCluster) connect(region int) *rawresp.Conn {
 
 func (c *virtualCluster) dial(ctx context.Context, from stamp.Region, to *pipeListener) (net.Conn, error) {
 	far, conns := from != to.region, to.conns
-	if time.Sleep(2 * oneWay(far)); far && c.cut.Load() {
+	if time.Sleep(2 * oneWay(far)); far && c.cut.Load() || c.linked.Err() != nil {
 		conns = nil
 	}
 	ours, theirs := c.pipe(far)
+	context.AfterFunc(c.linked, func() { ours.Close() })
 	select {
 	case conns <- theirs:
 		return ours, nil

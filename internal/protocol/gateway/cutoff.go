@@ -27,7 +27,7 @@ func (g *Gateway) CutOffFor(span stamp.Time) bool {
 func (op *Op) Unanswered() []bool {
 	unanswered := make([]bool, len(op.Keys))
 	for _, p := range op.parts {
-		if p.forCommits {
+		if p.forCommits || p.end > len(op.order) { // it asked for none of Keys
 			continue
 		}
 		for _, place := range op.order[p.first:p.end] {
