@@ -18,3 +18,7 @@ The third fix at first lifted its mends too, and a second independent model had 
 ## What is left
 
 These are from reading. A write that waited behind a partition, and that arrives below such a lifted result, was acknowledged already. And a crossing that was open at the moment of a loss is still given up.
+
+## A message that is not told
+
+An independent model found this in the simulator, as it checked these tests. A message's write from before the start loses to a decision from after it, as it should. But it is acknowledged, where it gets `STALE` with no start. `STALE` is for a write whose version would replace the result, and a lifted result has the higher one. It was so at 92192ddb too, and no fix has been tried. `TestAMessageHearsOfALaterDecisionAfterAStartFromCopies` is expected to fail.

@@ -66,3 +66,28 @@ func TestARecoveryKeepsTheLaterDecisionOfAnEarlierMessage(t *testing.T) {
 		expectFailure(t, "a recovery drops a later decision", `has ""`, Disaster, []int{3, 6}, twoShards, story(true))
 	})
 }
+
+// The result is lifted above the start, so the write just loses to it. BADID would be wrong too, since a message takes no new ID.
+func TestAMessageHearsOfALaterDecisionAfterAStartFromCopies(t *testing.T) {
+	story := func(moved bool) func(*world) {
+		return func(w *world) {
+			m := w.machines[0]
+			message := w.stampAt(m)
+			w.runFor(2 * second)
+			if moved {
+				stopAll(w.machines)
+				markCopied(w.machines)
+				startAll(w.machines)
+				w.resumeOnceReady()
+			}
+			w.expectReply(m, w.seatDecision("INCR"), "1")
+			answer := w.attempt(m, asStep(blindWrites["a set"], message, 0))
+			w.expectSeat("1")
+			w.expectError(answer, gateway.ErrStale)
+		}
+	}
+	t.Run("no start", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(false)) })
+	t.Run("a start", func(t *testing.T) {
+		expectFailure(t, "a message that is not told STALE", "got <nil>", Disaster, []int{3, 3}, asItIs, story(true))
+	})
+}
