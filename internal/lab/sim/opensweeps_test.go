@@ -1,7 +1,12 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // These stories show more needless refusals and misses that are still open; see open_test.go.
@@ -15,4 +20,49 @@ func TestANodeWhoseMapIsLateServesWhileItsRegionShrinks(t *testing.T) {
 		w.moveGroup(w.machines[3:6])
 		w.expect(nil, w.get(entry, fare, newSession()))
 	})
+}
+
+// The miss must put a time from after the outage into its token. It takes the watermark, which has moved on by when the disk shows it.
+func TestAValueThatExpiredInAnOutageIsAMissAtOnceInAScope(t *testing.T) {
+	syncing := func(p *plan) { p.syncAlways, p.syncTime = true, 4*ms }
+	expectFailure(t, "TRYAGAIN for a value that expired in an outage", "gave TRYAGAIN no replica could cover", Chaos, []int{3, 3}, syncing, func(w *world) {
+		near := w.regions[0]
+		w.runFor(second)
+		w.propose(fare, 1<<0)
+		w.awaitScopes()
+		w.runFor(second)
+		w.keys[fare].ttls = true
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, TTL: 300 * ms}, fare, near[0], newSession(), nil)))
+		stopAll(near)
+		w.runFor(500 * ms)
+		startAll(near)
+		w.awaitReady()
+		w.load(near[0], 20, ms)
+		w.runFor(100 * ms)
+		for _, m := range slices.Repeat(near, 3) {
+			w.expect(nil, w.get(m, fare, newSession()))
+		}
+	})
+}
+
+// No group has served yet, so no journal has a time from which the clocks could go on.
+func TestAStampFromBeforeTheFoundingOutlivesARebootOntoSlowClocks(t *testing.T) {
+	w := newWorld(0, Options{})
+	sent := gateway.Op{Kind: gateway.Stamp, Done: func(*gateway.Op) {}}
+	w.after(10*ms, func() { w.cutPipes(second, pipesBetween(w.machines[:3], w.machines[:3])...) })
+	w.after(800*ms, func() { w.machines[3].submit(&sent) })
+	w.after(900*ms, func() {
+		rebootAll(w.machines)
+		stepClocks(w.machines, -5*second)
+	})
+	w.after(second, func() { startAll(w.machines) })
+	var err error
+	result := w.tell(Chaos, []int{4}, asItIs, func(w *world) {
+		w.runFor(second)
+		err = w.attempt(w.machines[3], gateway.Op{Keys: [][]byte{seat}, Token: sent.Token}).Err
+	})
+	if result.Err != nil || sent.Err != nil || err != nil && !strings.Contains(err.Error(), "TRYAGAIN the token is ahead") {
+		t.Fatalf("the run gave %v, the stamp %v, and the read %v", result.Err, sent.Err, err)
+	}
+	testutil.ExpectFailure(t, err != nil, "TRYAGAIN until cluster time has caught up")
 }
