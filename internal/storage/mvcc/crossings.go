@@ -222,7 +222,8 @@ func (c *Crossings) noteResult(s *Store, x *crossing, hash uint64, key []byte, r
 	}
 	kept := KeptResult{Entry: entryOf(key, r, e)}
 	if r.Version.Less(top.Version) {
-		if Overrules(r, &top) {
+		// A mend has its result's dates. Any later result would bring all of a busy key's into memory.
+		if Overrules(r, &top) || Decided(&top) && DatesOf(&top) == DatesOf(r) {
 			s.unspill(hash, &Everything, r.Version) // a write between the two may be on disk
 			_, topEntry = s.Find(hash, key, &Everything)
 		}
