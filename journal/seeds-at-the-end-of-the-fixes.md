@@ -56,6 +56,10 @@ A node gave a stamp while its cluster's only group had yet to serve. All then lo
 
 No fix was tried. `TestAStampFromBeforeTheFoundingOutlivesARebootOntoSlowClocks` is expected to fail, and passes with right clocks.
 
+## A sweep with the fix
+
+2,500 schedules from 430000000 were run with `-decisions`, and 700 from 431000000 with `-scopes` too. One failed: in 430002251 a decision got `TRYAGAIN` while one replica's node could hear no other. It fails in the same way at 92192ddb and 3184463d. It was not traced, and has no story.
+
 ## Mutants
 
 8394ff57 had changed the patterns of `noCrossings`, `forgetCrossings`, `runGivenUp` and `noHalt`. All four apply at 3184463d, and a directed story catches each.
