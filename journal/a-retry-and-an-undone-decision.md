@@ -25,6 +25,10 @@ An independent model testing the fix found these, and each has a test.
 | A job was pushed twice: the retry had trimmed the list, and a consumer had emptied it. | Only a command that may have removed something starts the checks, by its name and its reply, and a missing key alone no longer counts. |
 | A hard time limit ended the task in `finally`, and the held retry was lost, even with `acks_late`. | Such a task's retry is sent at once. |
 
+## A second retry
+
+An independent model testing these fixes found that a second retry believed an `SADD` which the first retry's `SREM` had undone. Its own `SREM` answered 0, which was taken to mean that nothing had been undone. Only a first retry may conclude that, so later ones check the key. It costs them a read. A push that an earlier retry's `LREM` undid is still believed, since a consumer may as well have taken it; no test shows that. `test_second_retry_believes_no_add_that_the_first_has_removed` fails without the fix.
+
 ## What is left
 
 Nobody can tell what a script stored. Its first reply is believed unless the retry removed the whole key, by anything but the same script. `test_retry_believes_no_scripts_hold_that_it_has_released_in_part` is expected to fail. A retry that is given its own `producer` or `connection`, or whose task has a hard time limit, is not held back. The check then catches a released `set_if_absent`, unless the retry overtakes the release. A worker that dies in `finally` without `acks_late` loses a held retry. The first reply of a push is believed if the retry has only shortened the list, and that of any decision if the retry has popped or trimmed its effect away. A member that a consumer has taken is added again if the retry first ran a script or a removal on that key.

@@ -11,3 +11,5 @@
 **Cost.** One more try, and the other replicas' copies of that value.
 
 **Test.** `TestAWatchThatFoundNoValueGuardsNoTransactionOnOneThatItsReplicaEvicted`.
+
+**A further cost.** An independent model testing the fix saw that the refused transaction leaves a decided tombstone, so a row takes no fill for a minute. That was so for 966 of 966 evicted rows, against 646 of 985 at 2ca5181a. It gives misses, and no wrong answer, so the fix stays.

@@ -148,6 +148,16 @@ def enqueue(task: Any, key: str, first: str) -> int:
     return int(cache.do(key, "SCARD"))
 
 
+@app.task(bind=True, autoretry_for=(WaypointError,), default_retry_delay=0)
+def requeue(task: Any, key: str) -> int:
+    cache.do(key, "SREM", "job", write_id=MessageId(task.request.headers, step=0))
+    if task.request.retries == 1:
+        raise task.retry(countdown=0)
+    with first_reply_is_lost(task):
+        cache.do(key, "SADD", "job", write_id=MessageId(task.request.headers, step=1))
+    return int(cache.do(key, "SCARD"))
+
+
 @app.task(bind=True)
 def count_and_note_the_send(task: Any, key: str) -> None:
     with suppress(WaypointError), first_reply_is_lost(task):
@@ -415,6 +425,12 @@ def test_retry_knows_its_own_hold_though_it_has_another_value() -> None:
 def test_retry_adds_nothing_again_that_a_consumer_has_taken(first: str) -> None:
     with Session():
         assert outcome(enqueue.delay(f"jobs {first}", first)) == 0
+
+
+@pytest.mark.usefixtures("fake")
+def test_second_retry_believes_no_add_that_the_first_has_removed() -> None:
+    with Session():
+        assert outcome(requeue.delay("requeued jobs")) == 1
 
 
 @pytest.mark.usefixtures("fake")

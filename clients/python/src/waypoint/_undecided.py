@@ -35,6 +35,8 @@ class Doubts(dict[str, str]):
         """
         self.removers: dict[str, Sequence[Word]] = {}
         """For each such doubt, the decision of this run that has removed its key."""
+        self.follows_a_retry = False
+        """Then a removal may find nothing because that retry has made it already."""
 
 
 _by_stamp: WeakValueDictionary[str, Doubts] = WeakValueDictionary()
@@ -70,7 +72,9 @@ async def write(session: Session, words: Sequence[Word], run: Run, run_with_own_
         return (await run_with_own_id([*words[:3], *question]))[1]
 
     has_written = doubts is not None and keys[0] in doubts.written
-    unwritten = [each for each in list(session._doubts.values()) if keys[0] not in each.written]
+    unwritten = [
+        each for each in list(session._doubts.values()) if keys[0] not in each.written and not each.follows_a_retry
+    ]
     for each in list(session._doubts.values()):
         await _watch(each, keys[0], name, command, ask)
     if doubts is None:

@@ -175,6 +175,7 @@ def _enter(task: Any, **_: Any) -> None:
     if stamp := own_stamp(_stamps_of(task.request)):
         task.request.waypoint_doubts = doubts = _undecided.follow(stamp)
         doubts.update(_inherited_by(task.request))
+        doubts.follows_a_retry = task.request.retries > 1
         if session:
             session._doubts[stamp] = doubts
     _scope.enter(_scope.prepare(task.request.waypoint_session))
