@@ -50,6 +50,21 @@ A session's first read in a new region now [waits for the floor](sessions-that-a
 
 So the wait costs a booking about 11 ms at the 99th percentile, when one in twenty changes region. Each turn as a whole took about a tenth more processor time. No run had a wrong answer, a refusal or an aborted booking.
 
+## At a5011460
+
+This has all the fixes but two small ones. The two builds took four turns, in the same way.
+
+| measure | 2ca5181a | a5011460 |
+| --- | --- | --- |
+| One region: booking's p50 in ms | 19.6, 20.7, 18.3, 22.3 | 19.8, 25.5, 20.6, 23.3 |
+| Its p99 | 47, 46, 49, 57 | 40, 70, 45, 66 |
+| Thousands of decisions a second on one counter | 243, 256, 256, 245 | 206, 163, 178, 200 |
+| Three regions: booking's p50 in ms | 7.6, 8.0, 7.7, 7.8 | 7.9, 8.4, 8.2, 7.7 |
+| Its p99 | 20, 22, 20, 19 | 33, 31, 33, 32 |
+| Cores that the nine nodes used | 4.1, 4.3, 4.1, 4.0 | 4.9, 5.2, 5.0, 4.9 |
+
+A hot counter is a quarter slower, and three regions take a fifth more processor time. We did not find which fixes cost that. No run had a wrong answer, a refusal or an aborted booking.
+
 ## Nodes with hundreds of replicas
 
 [A gap's ends for each region](a-gap-that-hid-a-third-region.md) make each replica's tick dearer. With 256 shards, a scope and four retired regions, an idle node took 0.56 of a core, against 0.41 at 51010681; each is one profile of 5 s. On that busy machine, 5 or 6 of 12 `KEYS` calls then got `TRYAGAIN`, against 0 or 1. About a fifth of the rise was in `holes`, which now first asks whether there is a gap. The one run since had 40% of its processors' time stolen, and refused all twelve, so we have not seen that help.
