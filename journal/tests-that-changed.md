@@ -669,3 +669,32 @@ A model that had written neither change read both.
 | --- | --- | --- |
 | `TestACheckpointThatLeavesOutWhatItHadWrittenLacksNothing` | Its last lines moved into `expectKeysAfterACrashOfAll`. | As strict, by reading. The helper has the same crash, wait and read of every key, and gets the same numbers. |
 | `TestDecisionsWaitForTheirOwnClientToRead` | Its client falls behind with `ECHO`s, and not with its calls' own replies. | As strict in two trials. It has the same 400 calls, threshold, 3 s and assertions. If a client's unread replies do not make its decisions wait, the old test fails with 193 refusals, and the new with 287. If a connection's decisions may exceed its share of the budget, both pass. |
+
+## A check of 92192ddb to 8780055e
+
+A model that had written none of these changes read them all. Those that are not below only add cases or move code.
+
+| change | verdict |
+| --- | --- |
+| The oracle: a far write whose ID lapses | **Weaker, and now narrower.** It was excused at any distance, so a write that was needlessly slow could pass. Two round trips from its region must now be enough to outlast an ID. Five of the seven old seeds still reach that, and pass. Within it, a needless delay goes unseen. No other model has read this. |
+| The oracle's `isLate` and `mayLoseUnnoticed`, `turnedAwayTwice` and `outgoing.test.ts` | Stricter, by reading. Each keeps its old condition and adds one, or more cases. |
+| The two tests of exports, and the two of restores | Stricter. `export_is_no_snapshot.py` writes twice as much, so it no longer tries the 6 MB that its known issue names. |
+| `TestAWriteThatAFillHasSteppedOverEndsThatFill`, and the expected failure beside it | As strict, with `TestAWriteThatAFillHasSteppedOverIsRefused`, which has the old case of one region. |
+| Four expected failures of decisions | Each ordinary test has its old story, but that of the crossed `EXPIRE`, which demands the deadline and no longer waits for it. The cases that stay open have new expected failures. |
+| `startVirtual` can sever its links, the decider's test member has `HiddenBelow`, and `waysToDisturbTheHome` is shared | Their old users act as before. |
+| `TestDecisionsOfAMessageOutlastADeleteFromAfterItsStamp`, and a refusal in `TestAStreamWithNoConnectionBeginsAtOnce` | They came and went with fixes that were taken out. Each has an expected failure and a known issue. |
+
+The new and changed tests of Go, Python and Node.js outside the simulator ran 5 to 50 times each under `scripts/stalled`, and none failed. The last few to be written ran 4 to 10 times without it. In 48 rounds of `turnedAwayTwice` on stalled cores, every round had exactly 80 sends, where 100 are allowed.
+
+### Fixes that were taken out
+
+We laid 33 flaws over the protocol's fixes, one at a time, and 27 failed a test. The others passed the simulator's tests of decisions, halts and messages. Its other tests were not tried.
+
+| flaw | now |
+| --- | --- |
+| A copy of a replica leaves out a missed change of TTL. | `TestACopyTakesOverAMissedChangeOfTTLAndJournalsIt` fails. |
+| A message's write below a lifted result gets `BADID`. | `TestAMessageHearsOfALaterDecisionAfterAStartFromCopies` fails. It also showed [an open bug](decisions-after-a-start-from-copies.md#a-message-that-is-not-told). |
+| A result that changes nothing does not keep clear of the strays' versions. | **No test.** |
+| A home mends while a loss hides values. | **No test.** |
+| `HiddenBelow` leaves out a loss that may yet be withdrawn. | **No test.** |
+| An atomic delete goes by its first mark even in the key's home. | **No test.** That rule is older than these fixes. |
