@@ -684,7 +684,7 @@ A model that had written none of these changes read them all. Those that are not
 | `startVirtual` can sever its links, the decider's test member has `HiddenBelow`, and `waysToDisturbTheHome` is shared | Their old users act as before. |
 | `TestDecisionsOfAMessageOutlastADeleteFromAfterItsStamp`, and a refusal in `TestAStreamWithNoConnectionBeginsAtOnce` | They came and went with fixes that were taken out. Each has an expected failure and a known issue. |
 
-The new and changed tests of Go, Python and Node.js outside the simulator ran 5 to 50 times each under `scripts/stalled`, and none failed. The last few to be written ran 4 to 10 times without it. In 48 rounds of `turnedAwayTwice` on stalled cores, every round had exactly 80 sends, where 100 are allowed.
+The new and changed tests that use real time or real processes ran 5 to 50 times each under `scripts/stalled`, and none failed. Those that changed only through a shared helper were left out. The last few to be written ran 4 to 10 times without it. In 48 rounds of `turnedAwayTwice` on stalled cores, every round had exactly 80 sends, where 100 are allowed.
 
 ### Fixes that were taken out
 
