@@ -684,7 +684,11 @@ A model that had written none of these changes read them all. Those that are not
 | `startVirtual` can sever its links, the decider's test member has `HiddenBelow`, and `waysToDisturbTheHome` is shared | Their old users act as before. |
 | `TestDecisionsOfAMessageOutlastADeleteFromAfterItsStamp`, and a refusal in `TestAStreamWithNoConnectionBeginsAtOnce` | They came and went with fixes that were taken out. Each has an expected failure and a known issue. |
 
-The new and changed tests that use real time or real processes ran 5 to 50 times each under `scripts/stalled`, and none failed. Those that changed only through a shared helper were left out. The last few to be written ran 4 to 10 times without it. In 48 rounds of `turnedAwayTwice` on stalled cores, every round had exactly 80 sends, where 100 are allowed.
+The new and changed tests that use real time or real processes ran 5 to 50 times each under `scripts/stalled`, and none failed. Of those that changed only through a shared helper, only the next was run. The last few to be written ran 4 to 10 times without it. In 48 rounds of `turnedAwayTwice` on stalled cores, every round had exactly 80 sends, where 100 are allowed.
+
+### A cut that a stalled node does not report
+
+`TestClusterClientsLeaveANodeThatIsCutOff` failed both its runs under `scripts/stalled`, and its one run there at 92192ddb. The node that was cut off still said `cluster_state:ok`, and in the first two some clients still failed after 40 s. With no stalls it passed three runs of three, without the clients of Node.js. The cause was not traced, and the test is unchanged.
 
 ### Fixes that were taken out
 
