@@ -66,3 +66,48 @@ func TestAStampFromBeforeTheFoundingOutlivesARebootOntoSlowClocks(t *testing.T) 
 	}
 	testutil.ExpectFailure(t, err != nil, "TRYAGAIN until cluster time has caught up")
 }
+
+// The gateway that finds the value expired puts its view into the token, and no journal has been made to show that time.
+func TestASessionThatSawAnUnfinishedWriteExpireOutlivesAKillOfEveryProcess(t *testing.T) {
+	expectFailure(t, "LOST after a kill of every process", "LOST the token may depend", Chaos, []int{4}, asItIs, func(w *world) {
+		reader, writer := w.deciders()[0], w.outsider()
+		w.runFor(second + w.between(0, 50*ms))
+		write := w.seatOp(gateway.Atomic, nil)
+		write.Changes = []gateway.Change{{Key: seat, Value: seat, TTL: 20 * ms}, {Key: []byte("other"), Value: seat}}
+		w.sendErrand(&errand{op: write, judge: func(*gateway.Op) {}}, writer, 0, func(*gateway.Op) {})
+		w.stepUntil("its commit", func() bool {
+			return slices.ContainsFunc(w.custody.changes[string(seat)], func(ch change) bool { return ch.written.Time != 0 })
+		})
+		w.pauseFor(writer, 200*ms)
+		w.runFor(40 * ms)
+		read := gateway.Op{Keys: [][]byte{seat}}
+		read.Token = w.insist(reader, read).Token
+		stopAll(w.machines)
+		w.runFor(second)
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.insist(reader, read)
+	})
+}
+
+// That replica's node is still heard from, so each round of the decision waits 60 ms for it. Marks cause a second round.
+func TestADecisionIsNotRefusedWhileItsFirstDeciderHearsNobody(t *testing.T) {
+	expectFailure(t, "TRYAGAIN beside a node that hears nobody", "the decision gave TRYAGAIN", Chaos, []int{3}, asItIs, func(w *world) {
+		order := w.deciders()
+		w.runFor(second)
+		w.load(order[0], 20, ms)
+		w.cutPipes(second, pipesBetween(w.machines, order[:1])...)
+		w.runFor(200 * ms)
+		for at := 10 * ms; at < 130*ms; at += 2 * ms {
+			w.after(at, func() {
+				write := w.seatOp(gateway.Atomic, nil)
+				write.Changes = []gateway.Change{{Key: seat, Value: seat}, {Key: []byte("other"), Value: seat}}
+				w.sendErrand(&errand{op: write, judge: func(*gateway.Op) {}}, order[2], 0, func(*gateway.Op) {})
+			})
+		}
+		if err := w.attempt(order[1], w.seatDecision("SET", "held", "XX")).Err; err != nil {
+			w.failf("the decision gave %v", err)
+		}
+	})
+}
