@@ -1,6 +1,6 @@
-# Eleven failing seeds at the end of the fixes
+# Failing seeds at the end of the fixes
 
-**Found by** two sweeps of the simulator, built with `-tags invariants`.
+**Found by** sweeps of the simulator, built with `-tags invariants`. The first two are below, and [the last](#a-sweep-of-8780055e) is at the end.
 
 | commit | schedules | failed |
 | --- | --- | --- |
@@ -58,8 +58,40 @@ No fix was tried. `TestAStampFromBeforeTheFoundingOutlivesARebootOntoSlowClocks`
 
 ## A sweep with the fix
 
-2,500 schedules from 430000000 were run with `-decisions`, and 700 from 431000000 with `-scopes` too. One failed: in 430002251 a decision got `TRYAGAIN` while one replica's node could hear no other. It fails in the same way at 92192ddb and 3184463d. It was not traced, and has no story.
+2,500 schedules from 430000000 were run with `-decisions`, and 700 from 431000000 with `-scopes` too. One failed: in 430002251 a decision got `TRYAGAIN` while one replica's node could hear no other. It fails in the same way at 92192ddb and 3184463d. It is [traced below](#a-decider-that-hears-nobody).
 
 ## Mutants
 
 8394ff57 had changed the patterns of `noCrossings`, `forgetCrossings`, `runGivenUp` and `noHalt`. All four apply at 3184463d, and a directed story catches each.
+
+## A sweep of 8780055e
+
+Of 300,600 new schedules, 114,000 were plain, 33,600 had `-scopes`, 117,000 had `-decisions` and 36,000 had both. Sixteen failed. An independent model traced these thirteen, and 430002251. None of them is a wrong answer. Neither the product nor the oracle was changed. This section leaves out 445900088, 440801316 and 444406058.
+
+| seed and flags | failure | verdict |
+| --- | --- | --- |
+| 441003834; 443202299 `-scopes`; 442502736 and 445500221, both `-decisions` | wrong deadline | [The oracle](#the-oracles-five). Each is a twin whose miss had a cut from before the first fill. All four pass if the oracle goes by the token's cut. |
+| 441603508, 442602892 and 443600120, all `-decisions` | a request for a resend | [The oracle](#the-oracles-five). The decision came 130 to 304 ms after its ID, and a plain `GETEX` had changed the TTL meanwhile. |
+| 441701657 and 440801112, with both | `TRYAGAIN` | [Known](#a-value-that-expired-in-an-outage). Each deadline lay 3 or 4 ms past the end of the disks, in a scope, with `sync = "always"`. We did not follow the read's waits. |
+| 440009119, 443108802 | needless `LOST` | Known: a lost disk in a group that was rebooted. The token's time came from that node, and lay 8.8 or 0.5 ms past the end of the other disks. |
+| 443101573 | `TRYAGAIN`, and later `LOST` | The same, by 0.3 ms. The time was a write's stamp, and the write itself survived. |
+| 442109414 | `TRYAGAIN`, and later `LOST` | [Real, new and open](#an-expiry-in-a-commit-record). |
+| 430002251 `-decisions` | `TRYAGAIN` | [Real, new and open](#a-decider-that-hears-nobody). |
+
+All but two fail in the same way at 92192ddb. There 441603508 and 442602892 take the same course, and their late decisions are not refused. Since e659c7c2 a node asks again for a delayed decision however soon the next change was sent, so those two requests are intended.
+
+## An expiry in a commit record
+
+**How it showed.** Every process was killed, and no disk lost a byte. One session then got `TRYAGAIN`, and later `LOST`. Its token's time lay 0.2 ms past the end of every journal.
+
+**Cause.** Just before the kill, the session had read a key of an atomic write that was not yet applied there. The gateway took the value from the commit record, and found it expired. So that no slower node would show it again, `overlay` put the snapshot's local time into the token. A replica that gives a time for an expiry first has its journal show it, in `MayGive`. The gateway does not, so the time passes for one of a lost history.
+
+No fix was tried. `TestASessionThatSawAnUnfinishedWriteExpireOutlivesAKillOfEveryProcess` is expected to fail. It passes with a long TTL, or if the write has finished.
+
+## A decider that hears nobody
+
+**How it showed.** One node could send but not receive. A decision at a sound node got `TRYAGAIN` after 140 ms, though such a fault should refuse only that node's own clients.
+
+**Cause.** The deaf node had the replica that is asked first. It was still heard from, so the gateway waited 60 ms before it asked the next. That one sent the call back, since the key had marks. The second round began at the deaf node again, and took another 60 ms. By then a later write had changed the key, so the decision was too late to be made without a resend. A trial with few calls took up to 48 ms for each, until about 0.6 s after the cut.
+
+No fix was tried; a second round could stay with the replica that answered the first. `TestADecisionIsNotRefusedWhileItsFirstDeciderHearsNobody` is expected to fail. It passes with no cut, or with one both ways.
