@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Open bugs of writes that a home misses, and of a removed scope; see open_test.go.
+// Each story also runs without its trigger, and must then pass.
+
+// One replica of the home has the first delivery's write, so the second makes none. The decider has yet to get it.
+func TestADecisionSeesAMessageThatItsHomeAcknowledgedAsARepeat(t *testing.T) {
+	story := func(twice bool) func(*world) {
+		return func(w *world) {
+			home, far := w.regions[0], w.regions[1]
+			w.runFor(second)
+			write := asStep(blindWrites["a set"], w.stampAt(far[0]), 0)
+			w.runFor(second)
+			w.expectReply(home[0], w.seatDecision("GETDEL"), "") // so that one replica has the turn
+			decider := w.deciders()[0]
+			other := home[(decider.index+1)%len(home)]
+			defer w.cutBetween(far, []*machine{decider})()
+			if twice {
+				w.insist(far[0], write)
+				w.stepUntil("the write", func() bool {
+					return w.insist(other, gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Found
+				})
+			}
+			w.insist(other, write)
+			w.expectReply(decider, w.seatDecision("SET", "held", "NX"), "")
+		}
+	}
+	near := func(p *plan) { p.lan, p.syncAlways, p.wan[0][1], p.wan[1][0] = 100, false, 5*ms, 5*ms }
+	t.Run("one delivery", func(t *testing.T) { direct(t, Chaos, []int{3, 3}, near, story(false)) })
+	t.Run("two deliveries", func(t *testing.T) {
+		expectFailure(t, "a decision that misses a repeated message", `got "OK"`, Chaos, []int{3, 3}, near, story(true))
+	})
+}
+
+// Replicas drop their notes of crossings at any loss, even one that hides nothing.
+func TestAChangeOfTTLThatCrossedADecisionOutlastsAStartFromCopies(t *testing.T) {
+	story := func(copied bool) func(*world) {
+		return func(w *world) {
+			var deadline stamp.Time
+			home := w.regions[0]
+			w.insist(home[0], w.seatOp(gateway.Set, []byte("5")))
+			w.runFor(second)
+			w.across(func(home, far *machine) { deadline = w.crossRetiming(home, far) })
+			w.runFor(100 * ms)
+			stopAll(home[1:])
+			w.runFor(second)
+			if copied {
+				markCopied(home[1:])
+				for _, m := range home[1:] {
+					m.disk.whole = false
+				}
+			}
+			startAll(home[1:])
+			w.awaitReady()
+			if w.runFor(second); slices.ContainsFunc(home, (*machine).showsHalt) {
+				w.resumeDecisions()
+			}
+			w.expectSeatUntil("6", deadline)
+		}
+	}
+	t.Run("their own disks", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(false)) })
+	t.Run("copies", func(t *testing.T) {
+		expectFailure(t, "a loss drops a crossing change of TTL", `has "6" until 0,`, Disaster, []int{3, 3}, asItIs, story(true))
+	})
+}
+
+// A removed scope's shards stay, but no floor waits for them. Only tidings take them that far, and the outsider forgets those.
+func TestTheShardsOfARemovedScopeLoseNothingWithARegion(t *testing.T) {
+	story := func(removed bool) func(*world) {
+		return func(w *world) {
+			w.runFor(second)
+			w.propose(0, 1<<1|1<<2)
+			w.awaitScopes()
+			if removed {
+				w.propose(0, topology.Everywhere)
+				w.awaitScopes()
+			}
+			w.runFor(second)
+			outside := w.regions[0]
+			mend := w.cutBetween(outside, w.regions[1])
+			w.cutBetween(w.regions[2], w.machines[:6])
+			w.runFor(100 * ms)
+			for _, m := range outside {
+				m.stop(ms)
+				m.start()
+				w.runFor(second)
+			}
+			mend()
+			w.awaitReady()
+			w.lostRegion = 1 << 2
+			w.retire()
+			w.runFor(sealWithin)
+			w.expectNothingGivenUp(w.machines[:6])
+		}
+	}
+	t.Run("in use", func(t *testing.T) { direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, story(false)) })
+	t.Run("removed", func(t *testing.T) {
+		expectFailure(t, "a loss in a removed scope", "needless loss", Chaos, []int{3, 3, 3}, nearerOutsider, story(true))
+	})
+}
