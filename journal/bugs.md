@@ -417,6 +417,7 @@ Each entry records one bug: how it was found, its cause, its fix and its test. [
 | [seeds-after-decisions](seeds-after-decisions.md) | seven failing schedules, traced | open: a needless loss and a refusal |
 | [seeds-at-the-end-of-the-fixes](seeds-at-the-end-of-the-fixes.md) | failing schedules, traced; a holder that read an overruled message; `LOST` after an expiry in a commit record; a decider that hears nobody | fixed in part; open: needless refusals |
 | [three-seeds-and-a-dropped-ttl](three-seeds-and-a-dropped-ttl.md) | a decision that misses a repeated message; a change of TTL that a loss drops; a loss in a removed scope | open |
+| [a-hold-that-a-restore-gave-up](a-hold-that-a-restore-gave-up.md) | an earlier delete that erases a hold after two disks are restored | open |
 | [an-era-ahead-of-its-loss](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
 | [a-restore-beside-loads](a-restore-beside-loads.md) | values that a restore lost, though it succeeded | fixed |
 | [what-stock-clients-send-again](what-stock-clients-send-again.md) | pipelines that counted twice at a node that was cut off or drained | fixed, but for old redis-py and some pipelines |

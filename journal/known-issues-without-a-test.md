@@ -10,6 +10,7 @@ A model compared each sentence of the README's known issues with the tests that 
 | A lost history's token after a second restore behind a cut | It is [known only from reading](a-lost-history-and-a-later-recovery.md), and the story passes. |
 | A node that stood for 44 s, and refusals as a compaction ends | Each was seen once, and did not repeat or was not tried again. |
 | A hot key, or a crash beside a starved machine, that aborts bookings | Each was seen once, on sixty loaded machines. |
+| A Celery retry that dies with its worker, and a row that takes no fill after a watched `EXEC` | Not written. |
 | Copies that go on for minutes after a restore, and convergence on saturated machines | They need a long load. |
 | An export through a stalling node or past 40 silent HTTP ports, and replicas that differ on a dispute after an upgrade | Not written. They take uneven evictions, a large region, or two releases. |
 | On Python 3.11, a thread that starts a generator as another is freed; the fakes' unstamped messages | Not written. |

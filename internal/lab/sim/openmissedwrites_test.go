@@ -73,6 +73,42 @@ func TestAChangeOfTTLThatCrossedADecisionOutlastsAStartFromCopies(t *testing.T) 
 	})
 }
 
+// Replicas give up an open crossing at a loss, though the hold has survived it.
+func TestAHoldOutlastsAnEarlierDeleteThroughARestoreOfItsHome(t *testing.T) {
+	story := func(deleted, restored bool) func(*world) {
+		return func(w *world) {
+			home := w.regions[0]
+			w.runFor(second)
+			backUp(home[1:])
+			w.runFor(2 * second)
+			w.across(func(home, far *machine) {
+				if deleted {
+					w.insist(far, w.seatOp(gateway.Del, nil))
+				}
+				w.runFor(50 * ms)
+				w.expectReply(home, w.seatDecision("SET", "held", "NX"), "OK")
+			})
+			w.runFor(100 * ms)
+			stopAll(home[1:])
+			w.runFor(second)
+			if restored {
+				w.restoreWhole(home[1:])
+			}
+			startAll(home[1:])
+			w.awaitReady()
+			if w.runFor(second); slices.ContainsFunc(home, (*machine).showsHalt) {
+				w.resumeDecisions()
+			}
+			w.expectSeat("held")
+		}
+	}
+	t.Run("their own disks", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(true, false)) })
+	t.Run("no delete", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(false, true)) })
+	t.Run("restored disks", func(t *testing.T) {
+		expectFailure(t, "a loss ends a crossing", `and not "held"`, Disaster, []int{3, 3}, asItIs, story(true, true))
+	})
+}
+
 // A removed scope's shards stay, but no floor waits for them. Only tidings take them that far, and the outsider forgets those.
 func TestTheShardsOfARemovedScopeLoseNothingWithARegion(t *testing.T) {
 	story := func(removed bool) func(*world) {
