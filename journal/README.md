@@ -255,6 +255,7 @@ These are the larger ones, with the entries that say what was tried. [Known issu
 | [valkey-tuning](valkey-tuning.md) | setting Valkey up fairly | current |
 | [first-version](first-version.md) | the first figures | replaced by [later figures](figures-on-one-machine.md) |
 | [the-main-job-on-sixty-machines](the-main-job-on-sixty-machines.md) | bookings on 600 nodes, against 6069996 | open |
+| [checks-of-4c0be370](checks-of-4c0be370.md) | the last checks of the fixes, and timed tests beside a busy disk | open |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the main job beside its limit, and the loads that it handles worst | open |
 
 ### Checking

@@ -702,3 +702,7 @@ We laid 33 flaws over the protocol's fixes, one at a time, and 27 failed a test.
 | A home mends while a loss hides values. | **No test.** |
 | `HiddenBelow` leaves out a loss that may yet be withdrawn. | **No test.** |
 | An atomic delete goes by its first mark even in the key's home. | **No test.** That rule is older than these fixes. |
+
+## Links that can be severed
+
+`startVirtual` in `internal/server` gained `sever`, for [a node with no peers](an-import-that-crashed-nodes.md). It does nothing unless a test calls it, and no existing test does.
