@@ -706,3 +706,11 @@ We laid 33 flaws over the protocol's fixes, one at a time, and 27 failed a test.
 ## Links that can be severed
 
 `startVirtual` in `internal/server` gained `sever`, for [a node with no peers](an-import-that-crashed-nodes.md). It does nothing unless a test calls it, and no existing test does.
+
+## Medians of too few reads
+
+`TestLargeReadsHoldUpNoSmallOne` failed in CI for Python's threads, on a quiet machine: 45.9 ms beside large reads, against 20.5 alone. Six more runs gave ratios of 0.67 to 1.5.
+
+The test was wrong. A thread's read is mostly random waits for the interpreter. In 800 reads of each kind, both had quartiles of 10, 26 and 58 ms. Medians of 40 such reads, drawn at random, differ over twofold in 3% of draws. With 200 that happened in none of 20,000. So the test now waits for 200, with the same load and limit, and the same patience for each 40.
+
+An independent model found it as strict. By its draws, a slowdown of 2.5 times now fails 96% of runs, where it failed 78%. With large reads on the small ones' connection, it failed for Go and for asyncio. No flaw was tried for threads, whose longer run could dilute a delay that comes only at its start.

@@ -288,6 +288,10 @@ func TestLargeReadsHoldUpNoSmallOne(t *testing.T) {
 			time.Sleep(time.Second)
 			return len(c.ended("beside", since)) >= 40
 		})
+		// A Python thread's reads are mostly random waits for its interpreter, so medians of 40 can differ twofold by chance.
+		for reads := 80; reads <= 200; reads += 40 {
+			r.eventually("there are 40 more", func() bool { return len(c.ended("beside", since)) >= reads })
+		}
 		beside, alone := c.ended("beside", since), c.ended("alone", since)
 		got, want := beside[len(beside)/2].Took, alone[len(alone)/2].Took
 		r.t.Logf("beside %d large reads the median is %v, and %v alone", len(c.ended("large", since)), got, want)
