@@ -714,3 +714,7 @@ We laid 33 flaws over the protocol's fixes, one at a time, and 27 failed a test.
 The test was wrong. A thread's read is mostly random waits for the interpreter. In 800 reads of each kind, both had quartiles of 10, 26 and 58 ms. Medians of 40 such reads, drawn at random, differ over twofold in 3% of draws. With 200 that happened in none of 20,000. So the test now waits for 200, with the same load and limit, and the same patience for each 40.
 
 An independent model found it as strict. By its draws, a slowdown of 2.5 times now fails 96% of runs, where it failed 78%. With large reads on the small ones' connection, it failed for Go and for asyncio. No flaw was tried for threads, whose longer run could dilute a delay that comes only at its start.
+
+## The excuse for a lapsed far write is gone
+
+The oracle's allowance of 88584a1d and 1650fb17 is taken out, since it could hide a needless delay. So [that false alarm](three-leads-that-were-no-bugs.md) is back: 18 of 45,000 new schedules with scopes had it at 92192ddb. The sweeps of 3ada8fd6 and 8780055e ran with the allowance, and would have had more failures without it.
