@@ -13,7 +13,7 @@ import (
 // The witness is a server that could take those calls, so one of those always stays in use.
 // A crowd is not moved onto one that has a queue itself. In a busy region every connection that
 // carries calls looks slower than an idle one, and moving them only adds packets.
-// See journal/the-right-witness.md.
+// See journal/decisions/speed/the-right-witness.md.
 
 // trial is the watcher's notes on a server that may be an outlier.
 type trial struct {

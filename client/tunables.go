@@ -53,7 +53,7 @@ const (
 	// A server reads a connection on one core, and so does this client. So the calls to a
 	// server that gets very many are spread over spare connections too. The measure is the
 	// rate, since a long queue may only mean a machine with no core to spare, where smaller
-	// batches would do harm. See journal/reads-on-every-core.md.
+	// batches would do harm. See journal/decisions/speed/reads-on-every-core.md.
 	//
 	// laneRate is the commands a second that earn a server each further connection.
 	laneRate = 150_000
@@ -186,7 +186,7 @@ const (
 	roundStep = time.Millisecond
 	maxRound  = 24 * time.Millisecond
 	// Rounds are longer than the queueing for a client that writes to over fewFlows servers.
-	// See journal/what-sets-the-tail.md.
+	// See journal/decisions/speed/what-sets-the-tail.md.
 	fewFlows = 9
 	// minCallers is the fewest calls under way that have anything to share.
 	minCallers = 16

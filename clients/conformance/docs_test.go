@@ -22,7 +22,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
-// Django and FastAPI run the files in docs/python.md, outside the checkout. A booking
+// Django and FastAPI run the files in docs/use/python.md, outside the checkout. A booking
 // goes from Django to FastAPI in the east, then through Go to Node.js in the west.
 func TestDocsServicesBookThroughAPauseAndARollingRestart(t *testing.T) {
 	python, dir := devtest.InstallPython(t), copyFilesInDocs(t)
@@ -93,7 +93,7 @@ func keepBooking(ctx context.Context, t *testing.T, url string, booked *atomic.I
 
 // copyFilesInDocs saves each code block that begins with a file's name.
 func copyFilesInDocs(t *testing.T) (dir string) {
-	page, err := os.ReadFile("../../docs/python.md")
+	page, err := os.ReadFile("../../docs/use/python.md")
 	must(t, err)
 	dir = t.TempDir()
 	// Outside debugging, Django mails the cause of an error and does not print it.

@@ -93,7 +93,7 @@ func TestAMigrationKeepsAChangeOfTTLThatCameAheadOfItsCopyElsewhere(t *testing.T
 	}
 }
 
-// This is expected to fail, for a known issue; see journal/decisions-beside-a-migration.md.
+// This is expected to fail, for a known issue; see journal/bugs/rows/decisions-beside-a-migration.md.
 func TestAnIncrementThatOutlastsAMigrationIsMadeOnce(t *testing.T) {
 	t.Parallel()
 	b := startBothCaches(t, 1)

@@ -16,7 +16,7 @@ type restartCmd struct {
 }
 
 func (*restartCmd) Help() string {
-	return `First every node checks its binary and settings, and none stops if any would not start again. Each node stops cleanly and executes its binary again, so one that was replaced on disk is picked up. On Linux it keeps its memory, and so replays no journal; docs/runbook.md has the exceptions. Those that have run longest go first, so after an interruption this begins with the rest. If a node does not answer, the others are restarted and the command fails.`
+	return `First every node checks its binary and settings, and none stops if any would not start again. Each node stops cleanly and executes its binary again, so one that was replaced on disk is picked up. On Linux it keeps its memory, and so replays no journal; docs/operate/runbook.md has the exceptions. Those that have run longest go first, so after an interruption this begins with the rest. If a node does not answer, the others are restarted and the command fails.`
 }
 
 func (c *restartCmd) Run(ctx context.Context) error {

@@ -1,5 +1,5 @@
 # Example alert rules for Prometheus. They expect a scrape job named "waypoint"
-# whose targets have a "region" label; docs/metrics.md has one.
+# whose targets have a "region" label; docs/reference/metrics.md has one.
 groups:
   - name: waypoint
     rules:

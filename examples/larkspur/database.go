@@ -16,7 +16,7 @@ const standbyLag = 200 * time.Millisecond
 func reportLag(context.Context) (time.Duration, error) { return standbyLag, nil }
 
 // flights stands for a table of fares in a database with a primary and a standby.
-// docs/database.md has the same in SQL.
+// docs/use/database.md has the same in SQL.
 type flights struct {
 	mu sync.Mutex
 	// commits are in order, and each one's revision is its place.

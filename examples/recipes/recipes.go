@@ -1,4 +1,4 @@
-// Package recipes is the code of docs/recipes.md. Its tests run each recipe on a cluster of two regions.
+// Package recipes is the code of docs/use/recipes.md. Its tests run each recipe on a cluster of two regions.
 package recipes
 
 import (

@@ -20,7 +20,7 @@ import (
 )
 
 func TestTheManualShowsThisCode(t *testing.T) {
-	page, source := testutil.Must(os.ReadFile("../../docs/recipes.md")), string(testutil.Must(os.ReadFile("recipes.go")))
+	page, source := testutil.Must(os.ReadFile("../../docs/use/recipes.md")), string(testutil.Must(os.ReadFile("recipes.go")))
 	shown := 0
 	for _, block := range regexp.MustCompile("(?s)```go\n(.*?)```").FindAllSubmatch(page, -1) {
 		if shown += strings.Count(string(block[1]), "\nfunc "); !strings.Contains(source, string(block[1])) {

@@ -82,7 +82,7 @@ func TestMetricsAreWellFormedAndDocumented(t *testing.T) {
 	rules, _ := os.ReadFile(alertRules)
 	panels, _ := os.ReadFile(dashboard)
 	rules = regexp.MustCompile(`_(bucket|count|sum)\b`).ReplaceAll(append(rules, panels...), nil)
-	manual, err := os.ReadFile("../../docs/metrics.md")
+	manual, err := os.ReadFile("../../docs/reference/metrics.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +93,7 @@ func TestMetricsAreWellFormedAndDocumented(t *testing.T) {
 	}
 	for _, match := range regexp.MustCompile(`# TYPE waypoint_(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(string(manual), "`"+match[1]) {
-			t.Errorf("docs/metrics.md does not list %s", match[1])
+			t.Errorf("docs/reference/metrics.md does not list %s", match[1])
 		}
 	}
 }

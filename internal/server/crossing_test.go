@@ -16,7 +16,7 @@ import (
 
 // Sessions from the east read in the west, and retry at once. A cut may not double the p99 of local
 // sessions, on a connection of their own or on one that they share with those, whose replies come in order.
-// The fault suite has this story on real processes. See journal/a-ratio-of-two-tails.md.
+// The fault suite has this story on real processes. See journal/decisions/checking/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutDelayNoLocalOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const east, west, retriers, length = 0, 1, 8, 4 * time.Second

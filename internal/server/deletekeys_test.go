@@ -22,7 +22,7 @@ func (u unhurried) Submit(calls []*host.Call, _ bool) (anyReady bool) {
 	return anyReady
 }
 
-// One atomic write in its place was far slower on a shared key. See journal/what-a-delete-counts.md.
+// One atomic write in its place was far slower on a shared key. See journal/bugs/recovery/what-a-delete-counts.md.
 func TestNoReaderSeesPartOfADeleteOfSeveralKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startVirtual(t)
@@ -62,7 +62,7 @@ func TestNoReaderSeesPartOfADeleteOfSeveralKeys(t *testing.T) {
 	})
 }
 
-// Each region must answer without the other, as in a cut. See journal/what-a-delete-counts.md.
+// Each region must answer without the other, as in a cut. See journal/bugs/recovery/what-a-delete-counts.md.
 func TestOnlyOneOfTwoDeletesCountsAKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startVirtual(t)

@@ -15,7 +15,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-// These are expected to fail, for rows of docs/known-issues.md. They run in virtual time.
+// These are expected to fail, for rows of docs/reference/known-issues.md. They run in virtual time.
 
 const homeRegion, farRegion = 0, 1
 

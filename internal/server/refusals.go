@@ -11,7 +11,7 @@ const (
 	onlyKeyCommands = "a transaction takes only commands on keys; pipeline others without it"
 	noFunctions     = "servers keep no libraries; use EVAL"
 	noMessages      = "this is a cache, and carries no messages"
-	noFlush         = "no instant divides earlier writes from later ones in every region; put the keys in a group and invalidate that, as in docs/database.md"
+	noFlush         = "no instant divides earlier writes from later ones in every region; put the keys in a group and invalidate that, as in docs/use/database.md"
 	noWait          = "every write is already on 2 of 3 replicas when it is acknowledged"
 	noTracking      = "no invalidations are sent, so a client-side cache would go stale; turn it off (in rueidis, set DisableCache)"
 )

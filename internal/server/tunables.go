@@ -14,7 +14,7 @@ const (
 	maxStall = 100 * time.Millisecond
 )
 
-// The limits that keep one client from harming others. docs/commands.md states them.
+// The limits that keep one client from harming others. docs/reference/commands.md states them.
 const (
 	// Replies of several values leave headroom, so that a client that does not read
 	// a huge one keeps nobody from reading one value.

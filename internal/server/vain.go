@@ -12,7 +12,7 @@ import (
 // behind them all. So while the node refuses whole batches, a batch from a connection that is
 // getting no answers waits in a line of its own, which gives way to all other input.
 // Its calls are then screened, which costs far less than a refusal by the node.
-// See journal/calls-in-vain-give-way.md.
+// See journal/decisions/speed/calls-in-vain-give-way.md.
 
 // vainLine is that line. No work is done in it, so a connection that blocks holds up no other.
 type vainLine struct {

@@ -19,7 +19,7 @@ import (
 
 // A SET gives both caches the same value whenever it comes, but most commands build on what they find. One that
 // comes ahead of the copy starts from nothing, and one that the copy overtakes is made twice. So a migration
-// proves its result; see journal/a-migration-proves-its-result.md.
+// proves its result; see journal/bugs/rows/a-migration-proves-its-result.md.
 //
 //  1. It waits until every region has its copies, since a change of TTL that finds no key writes nothing.
 //  2. After a pause, it compares each of the source's keys, and each of the cluster's that the source lacks.

@@ -62,7 +62,7 @@ func TestIORedisUndoesNoLaterWrite(t *testing.T) {
 	}
 }
 
-// This is expected to fail, for a known issue; see journal/what-stock-clients-send-again.md.
+// This is expected to fail, for a known issue; see journal/bugs/recovery/what-stock-clients-send-again.md.
 func TestIORedisKeepsItsWatchWhenItLeavesANode(t *testing.T) {
 	const committed, aborted = `[[null,"OK"]]`, "null"
 	cluster := devtest.Start(t, devtest.Options{NoRace: true})

@@ -15,7 +15,7 @@ import (
 
 // A virtual machine's host may be too busy for any time limit to be met. So a test waits
 // for calm before it starts. It then runs once, and its verdict stands.
-// See journal/waiting-for-a-calm-machine.md.
+// See journal/decisions/checking/waiting-for-a-calm-machine.md.
 const (
 	// calmBudgetVariable is how long all tests together may wait. Without it none does.
 	calmBudgetVariable = "FAULTS_CALM_BUDGET"

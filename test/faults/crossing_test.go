@@ -92,7 +92,7 @@ func TestARefusalTellsHowLongItWaited(t *testing.T) {
 // Sessions from the east read in the west, and retry at once. Local sessions have a connection of
 // their own, or share one with those. A machine's pace changes too much to compare their p99s
 // here, so internal/server does that in virtual time, where work is free. This compares the work.
-// See journal/a-ratio-of-two-tails.md.
+// See journal/decisions/checking/a-ratio-of-two-tails.md.
 func TestSessionsThatCrossACutSpareLocalOnes(t *testing.T) {
 	const retriers, length = 8, 4 * time.Second
 	r := start(t, 2, 3)

@@ -13,7 +13,7 @@ import (
 func TestHealingAfterMoreKeysExpiredThanMemoryCouldList(t *testing.T) {
 	needLong(t)
 	const keys = memoryLimit / 48
-	// Past so many, writes are refused for the disk's sake; see docs/deploying.md#disk.
+	// Past so many, writes are refused for the disk's sake; see docs/operate/deploying.md#disk.
 	const aMinute = (memoryLimit/2 + 25<<20 - memoryLimit*55/100/3) / (len("hold:999::999") + 40)
 	r := start(t, 2, 3, limitFlag)
 	east, west := r.flooder(r.node("us-east-1").Addr), r.flooder(r.node("us-west-1").Addr)

@@ -1,4 +1,4 @@
-// Package known shows the bugs that docs/known-issues.md lists, on real processes.
+// Package known shows the bugs that docs/reference/known-issues.md lists, on real processes.
 //
 // Each script in scripts/ must show its bug in every run, by ending with a failed wp.verdict. With
 // CONTROL=1 it leaves its trigger out, and must pass. The test fails otherwise, so once a bug is

@@ -1,4 +1,4 @@
-// Package rollout checks the steps of docs/rollout.md on a real cluster. The Node.js and
+// Package rollout checks the steps of docs/use/rollout.md on a real cluster. The Node.js and
 // Python packages' own tests have theirs, and the page's recipe.
 package rollout
 

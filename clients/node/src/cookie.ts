@@ -1,6 +1,6 @@
 // A browser keeps the last cookie that it gets of a name, in whatever order responses arrive. So a token is carried in
 // a cookie's name, where no other can replace it. A response removes only cookies that came with its request, and sets
-// the token that covers them. journal/cookies.md shows that fewer names would lose tokens.
+// the token that covers them. journal/decisions/clients/cookies.md shows that fewer names would lose tokens.
 import { randomInt } from "node:crypto";
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 import { WaypointError } from "./errors.js";

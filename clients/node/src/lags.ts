@@ -1,4 +1,4 @@
-// Finds a server that stutters or crawls, by comparing its PINGs with another's. See journal/the-right-witness.md.
+// Finds a server that stutters or crawls, by comparing its PINGs with another's. See journal/decisions/speed/the-right-witness.md.
 // The PINGs ride with calls, so they need no timer, and nobody waits for them.
 
 /** Between two PINGs to one server. */

@@ -34,7 +34,7 @@ export interface MiddlewareOptions {
   isWebhook?: (request: IncomingMessage) => boolean;
   /**
    * Treats as a webhook every request that would be refused for having no token. It is off because it hides a dropped token
-   * behind that cost. Turn it on while callers are being upgraded. See journal/finding-a-dropped-token.md.
+   * behind that cost. Turn it on while callers are being upgraded. See journal/decisions/clients/finding-a-dropped-token.md.
    */
   allowTokenless?: boolean;
   /** False for a site that must set no cookies. A browser's request may then miss what its last one wrote. */

@@ -26,7 +26,7 @@ export interface Options extends Credentials {
   /**
    * Lets calls on the client itself use the session of the async context: that of the enclosing request or
    * `session.run`. It is off because a queue's jobs and a pool's callbacks run in another request's context, and so can
-   * read stale values. Turn it on for code that cannot be given a handle. See journal/handles-in-nodejs.md.
+   * read stale values. Turn it on for code that cannot be given a handle. See journal/decisions/clients/handles-in-nodejs.md.
    */
   ambient?: boolean;
   /** Bounds a call, retries included. The default is 5,000. */

@@ -1,4 +1,4 @@
-// The steps of docs/rollout.md, on a real cluster.
+// The steps of docs/use/rollout.md, on a real cluster.
 import assert from "node:assert/strict";
 import dns from "node:dns";
 import type { IncomingMessage } from "node:http";

@@ -1,4 +1,4 @@
-"""The steps of docs/rollout.md, on a real cluster."""
+"""The steps of docs/use/rollout.md, on a real cluster."""
 
 import asyncio
 import re
@@ -18,7 +18,7 @@ from waypoint._io import finish
 
 
 def test_recipe_carries_a_token_through_a_stock_client(cluster: Cluster, session: Session) -> None:
-    page, recipe = (Path(__file__).parents[3] / "docs/rollout.md").read_text(), dict[str, Any]()
+    page, recipe = (Path(__file__).parents[3] / "docs/use/rollout.md").read_text(), dict[str, Any]()
     exec(re.findall(r"(?s)```python\n# causal.py\n(.*?)```", page)[0], recipe)
 
     def in_task(*args: Any) -> Any:

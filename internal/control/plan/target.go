@@ -67,7 +67,7 @@ func (p *planner) evacuate() {
 // Most nodes cost the same. Of those it picks one on the machine and in the zone with the least
 // load, and there one that has lost no partner. A machine that took over from many dead nodes
 // at once would stall, and with it the groups in which it has one of the two replicas left.
-// See journal/spreading-a-rebuild.md.
+// See journal/decisions/repair/spreading-a-rebuild.md.
 func (p *planner) heir(partners pair) topology.NodeID {
 	shared := map[topology.NodeID]int{}
 	linked := map[topology.NodeID][2]int{}

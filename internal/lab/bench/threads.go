@@ -7,7 +7,7 @@ import (
 
 // With several threads, Go wakes another whenever a goroutine becomes ready. At a light
 // load that is a third of the generator's CPU, which the nodes beside it could have had.
-// See journal/client-and-generator-cpu.md.
+// See journal/decisions/checking/client-and-generator-cpu.md.
 
 // opsPerThread keeps a thread under half full, so that it keeps up on a busy machine.
 const opsPerThread = 30_000

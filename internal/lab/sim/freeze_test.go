@@ -132,7 +132,7 @@ func TestAFullNodeKeepsAFreezeUntilAValueExpires(t *testing.T) {
 	})
 }
 
-// This is expected to fail, for a known issue; see journal/an-export-is-one-snapshot.md.
+// This is expected to fail, for a known issue; see journal/bugs/rows/an-export-is-one-snapshot.md.
 func TestAFreezeOutlastsMoreWritesThanItsBudget(t *testing.T) {
 	expectFailure(t, "an export beside heavy writes", "no longer has", Chaos, []int{3}, func(p *plan) { p.tuning.SpillBytes = 64 << 10 }, func(w *world) {
 		m := w.machines[0]

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// These stories show bugs that are still open, and that docs/known-issues.md describes.
+// These stories show bugs that are still open, and that docs/reference/known-issues.md describes.
 
 // expectFailure passes while some timing of a story fails in the way that is known, and none in another.
 func expectFailure(t *testing.T, issue, known string, scenario Scenario, nodes []int, adjust func(*plan), script func(*world)) {

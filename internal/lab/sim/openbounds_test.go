@@ -9,7 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// These stories show bounds that do not hold, and that docs/known-issues.md describes.
+// These stories show bounds that do not hold, and that docs/reference/known-issues.md describes.
 // Each is long, and so has one timing.
 
 func expectToPassBound(t *testing.T, known string, nodes []int, adjust func(*plan), script func(*world)) {

@@ -186,13 +186,13 @@ const (
 	hurryAfter = 120 * stamp.Second
 	// Copies earn a higher rate while calls take at most delayFactor times as long as before, and
 	// delaySlack more. It rises e-fold in each earnSpan, and otherwise falls so in each yieldSpan.
-	// See journal/repair-at-real-sizes.md.
+	// See journal/decisions/repair/repair-at-real-sizes.md.
 	delayFactor, delaySlack = 1.25, ms / 4
 	earnSpan, yieldSpan     = 1500 * ms, 500 * ms
 
 	// The node's share for repair follows the processors that it can count on. It sends
 	// no more than that, and divides as much again among those that may send to it.
-	// See journal/a-share-for-repair.md.
+	// See journal/decisions/repair/a-share-for-repair.md.
 	//
 	// defaultCores is assumed until the caller has told.
 	defaultCores = 4

@@ -13,7 +13,7 @@ const (
 	// may lead by 250 ms, and clocks differ a little.
 	MaxLead = 300 * ms
 	// Silence is how long a peer may say nothing before it counts as out. It is a timeout
-	// too, but docs/guarantees.md names it, and the record of a group's uptime goes by it.
+	// too, but docs/reference/guarantees.md names it, and the record of a group's uptime goes by it.
 	Silence = 250 * ms
 	// MaxLateness is how far back a write without an ID may be dated.
 	MaxLateness = 2 * stamp.Second

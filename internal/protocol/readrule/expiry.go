@@ -15,7 +15,7 @@ import (
 // deadline into its cut, and no slower node shows it the value.
 //
 // Before that, the read makes sure that its region has not extended the value in time. It cannot
-// wait for other regions; see journal/an-expiry-against-an-extension.md.
+// wait for other regions; see journal/bugs/writes/an-expiry-against-an-extension.md.
 
 // toExtend is ample for an extension to reach two replicas, from when it found its value.
 const toExtend = 10 * stamp.Millisecond

@@ -11,7 +11,7 @@ import (
 //
 // Repair has a share, in bytes a second, at each end of a link. The sender keeps to both,
 // since most of what a byte costs its receiver is spent before that could put it off.
-// See journal/a-share-for-repair.md.
+// See journal/decisions/repair/a-share-for-repair.md.
 //
 // The zero Scheduler has no limits.
 type Scheduler struct {

@@ -50,7 +50,7 @@ func (s *streams) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 // receiverIsTheLimit reports whether a backlog waits for its receiver's processors, rather
 // than for the link or for the sender's. Passing it on would then only give the receiver
 // more to do. A region that was cut off owes all the others a backlog, and is their limit.
-// See journal/healing-on-sixty-machines.md.
+// See journal/decisions/repair/healing-on-sixty-machines.md.
 func (s *streams) receiverIsTheLimit(to topology.NodeID) bool {
 	var owed int64
 	for r := range s.remotes {

@@ -15,7 +15,7 @@ import (
 //
 // It makes about 15 MB more resident, much of it shared with other processes of the
 // program, and can take 100 ms. A system that cannot do it is left as it is. See
-// journal/cheaper-operations.md.
+// journal/decisions/speed/cheaper-operations.md.
 func GatherPages(ballast []byte) {
 	program, _ := os.Executable()
 	self, err := procfs.Self()

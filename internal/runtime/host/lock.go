@@ -11,7 +11,7 @@ import (
 // sharedLock has one owner, or any number of readers. The owner goes first: readers
 // leave once it is wanted.
 //
-// It differs from sync.RWMutex in two ways; see journal/reads-on-every-core.md. Waiters
+// It differs from sync.RWMutex in two ways; see journal/decisions/speed/reads-on-every-core.md. Waiters
 // spin before they sleep, since waking takes longer than most holds. And the lock is never
 // handed to a sleeper, which would keep everyone waiting until that had a processor.
 type sharedLock struct {

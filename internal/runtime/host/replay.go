@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 )
 
-// A long journal is replayed on several cores; see journal/replay-on-every-core.md. One
+// A long journal is replayed on several cores; see journal/decisions/speed/replay-on-every-core.md. One
 // goroutine reads it in stretches, and each stretch is decoded by another. The node takes
 // them in order, and fills its arenas at once. Tests lower these sizes.
 var (

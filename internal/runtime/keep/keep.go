@@ -3,7 +3,7 @@
 //
 // The memory lies in files with no name, which pass only as open descriptors. So it goes when
 // its last holder dies, whenever that is, and a process that finds some knows that the last one
-// stopped in order. See journal/a-restart-that-keeps-memory.md.
+// stopped in order. See journal/decisions/storage/a-restart-that-keeps-memory.md.
 package keep
 
 import (

@@ -24,7 +24,7 @@ var ErrLargeCommand = fmt.Errorf("ERR the arguments are too large: this command'
 func Encode(dst []byte, name []byte, args [][]byte) ([]byte, error) {
 	spec := Find(name)
 	if spec == nil {
-		return dst, fmt.Errorf("ERR %.64q is not a command on one key; docs/commands.md lists those", name)
+		return dst, fmt.Errorf("ERR %.64q is not a command on one key; docs/reference/commands.md lists those", name)
 	}
 	return spec.Encode(dst, args)
 }

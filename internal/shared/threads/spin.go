@@ -8,7 +8,7 @@ import (
 // A goroutine that sleeps at a lock takes far longer to wake than most holders keep it.
 // Spinning avoids that, and is worth its CPU only while no other thread wants the processor.
 const (
-	// maxSpin outlasts a tick under load. See journal/reads-on-every-core.md for shorter ones.
+	// maxSpin outlasts a tick under load. See journal/decisions/speed/reads-on-every-core.md for shorter ones.
 	maxSpin = time.Millisecond
 	// Processors are scarce once threads wait for one for a part in scarceShare of the time they run.
 	scarceShare = 8

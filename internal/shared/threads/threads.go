@@ -1,7 +1,7 @@
 // Package threads keeps a process on one thread until that is not enough.
 //
 // With several, Go wakes another whenever a goroutine becomes ready, and that costs more
-// than a call does. See journal/one-thread-until-busy.md.
+// than a call does. See journal/decisions/speed/one-thread-until-busy.md.
 package threads
 
 import (

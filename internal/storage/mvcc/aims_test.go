@@ -60,7 +60,7 @@ func TestAnUnsettledTombstoneThatHasMergedAChangeEndsAHigherValue(t *testing.T) 
 	}
 }
 
-// This is the one exception to the join's law; see journal/a-ttl-change-beside-a-fill.md.
+// This is the one exception to the join's law; see journal/decisions/storage/a-ttl-change-beside-a-fill.md.
 func TestATwinStaysAMissOnceNoRecordHasItsRowAndIsThenLoadedAgain(t *testing.T) {
 	const own, changed = longAgo + 5*stamp.Second, longAgo + 9*stamp.Second
 	join := tombstoneRules{}.Join

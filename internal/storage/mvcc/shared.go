@@ -55,7 +55,7 @@ type sharing struct {
 // that had that number must have been cleared, and not be used again. Its ring takes up to ringBytes of the arena.
 //
 // Nothing in a node calls it yet. It costs the writer time, and pays only once other processes
-// answer reads; see journal/a-store-in-shared-memory.md.
+// answer reads; see journal/decisions/storage/a-store-in-shared-memory.md.
 func (s *Store) Share(shard keyspace.Shard, ringBytes int64) {
 	s.Clear()
 	arena := s.settled.Arena()

@@ -5,7 +5,7 @@
 // A value of a kilobyte repeats little of itself, and much of its neighbours. So nodes train
 // dictionaries on what they are given (train.go). They need not agree on them: a packed value
 // names its dictionary, and package wire sends that ahead of the value on each link and in
-// each journal. See journal/compression.md.
+// each journal. See journal/decisions/storage/compression.md.
 package pack
 
 import (

@@ -16,7 +16,7 @@ import (
 //
 // Handshakes that have sent something go first, and then the newest. The oldest of a crowd
 // would be answered just as its caller gave up, and so would every one after it.
-// See journal/a-crowd-of-handshakes.md.
+// See journal/decisions/membership/a-crowd-of-handshakes.md.
 type Turns struct {
 	// CatchUp is the longest that handshakes go on in a row, to match the time that they gave
 	// to input. Without it, a process that is full of work makes few.

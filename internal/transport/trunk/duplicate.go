@@ -15,7 +15,7 @@ import (
 //   - Of what leaves later, everything, since news of its losses would come too late.
 //
 // Copies are paced, or they would overflow a short queue themselves.
-// See journal/a-late-healing-through-a-short-queue.md.
+// See journal/bugs/storage/a-late-healing-through-a-short-queue.md.
 
 // duplicate sends the copies that are due.
 func (t *Trunk) duplicate(now time.Duration) {

@@ -11,7 +11,7 @@ import (
 // round trip, and handshakes would then leave no time for a backlog. So as a cut ends, the trunk
 // pings a few lanes, and behind those pings dials a connection for each held lane. If the
 // connections overtake the pings, the held lanes move onto them, TLS and all. Otherwise they are
-// closed unused. See journal/forgotten-lanes.md.
+// closed unused. See journal/decisions/repair/forgotten-lanes.md.
 
 // prepareMoves sends the pings and starts the dials. It reports false if too few lanes could move.
 func (t *Trunk) prepareMoves(now time.Duration) bool {

@@ -2,7 +2,7 @@
 
 A browser keeps the last cookie that it gets of a name, in whatever order responses arrive. So a token is carried in a
 cookie's name, where no other can replace it. A response removes only cookies that came with its request, and sets the
-token that covers them. journal/cookies.md shows that fewer names would lose tokens.
+token that covers them. journal/decisions/clients/cookies.md shows that fewer names would lose tokens.
 
 A stream may run for hours, so the marks in its header go in cookies that last until the browser is closed.
 """

@@ -1,7 +1,7 @@
 """Remembers which calls are slow by nature, such as those on a far region's keys, so that they need no early PING.
 
 Each thread has its own connection, and many threads' PINGs would keep the interpreter from other calls. See
-journal/python-threads-beside-far-calls.md.
+journal/decisions/clients/python-threads-beside-far-calls.md.
 """
 
 from collections.abc import Sequence

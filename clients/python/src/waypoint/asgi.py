@@ -47,7 +47,7 @@ class Middleware:
     request sees every write acknowledged so far. Its first cache call takes a round trip to the furthest region, and
     fails while any is cut off. `allow_tokenless` treats so every request that would be refused for having no token. It
     is off because it hides a dropped token behind that cost. Turn it on while callers are being upgraded. See
-    journal/finding-a-dropped-token.md.
+    journal/decisions/clients/finding-a-dropped-token.md.
 
     `cookie_domain`, such as "example.com", shares the cookies between that domain's hosts.
     """

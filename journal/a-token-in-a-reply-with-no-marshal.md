@@ -1,11 +1,0 @@
-# A token stayed in a reply with no `Marshal`
-
-**Found by** an independent test of the clients, by a model.
-
-**How it showed.** A gRPC caller's type kept its bytes, and had only `Unmarshal`. The [reply's token](tokens-in-grpc-replies.md) stayed among those bytes.
-
-**Cause.** The caller's codec asked for the `Marshal` that only a sender needs.
-
-**Fix.** It takes the token from any message with no room for it, at the cost of one pass over the fields.
-
-**Test.** `TestAReplyThatCannotMarshalItselfHasItsTokenTaken`.

@@ -1,81 +1,0 @@
-# Local reads are late while a backlog is applied
-
-**Found by** `TestLongBacklogs` and `TestLongBacklogsOnANarrowLink`. It is still open; this continues [earlier attempts](reads-during-a-repair.md#a-long-backlog-on-a-busy-machine).
-
-## How it shows
-
-Six nodes, their network and the clients share five cores of a busy machine. Of about 14,500 calls by sessions that stay at home, 42 and 54 reads took over 100 ms in two runs, and 70 on the narrow link. One call was refused, and no answer was wrong.
-
-## The cause
-
-Each node wrote a Go execution trace through one run, and we summed what it did during its own late reads.
-
-| the node's time went to | % |
-| --- | --- |
-| reading its neighbours, who pass their shares of the backlog on | 27 |
-| the collector's workers | 16 |
-| reading lanes, with the first delivery of each burst | 13 |
-| flushing in rounds | 11 |
-| applying and sending the backlog, in its turns | 12 |
-| ticks | 5 |
-| clients | 4 |
-
-Only the row with turns gives way to clients. In the windows that we read, no goroutine ran for much over 17 ms. But the node had one thread for 92% of that time, and a client's goroutine waited 45 to 90 ms for its turn among the others, which included dozens of new lanes' dials.
-
-The [share for repair](a-share-for-repair.md) should prevent that, and does not bind. It is 96 MB a second for each core that the process may run on, and a sixteenth of that at least. Without a relay, each node counts all five as its own, while it gets through about 7 MB a second from afar. So the healing fills the processors. Many late reads come in a clump of half a second, sooner than a lower grant could reach the senders.
-
-## What was tried
-
-Each figure is one run of `TestLongBacklogs`.
-
-| change | late reads | refused | 192 MB took, s |
-| --- | --- | --- | --- |
-| none | 54, 42 | 0, 1 | 9.5, 9.5 |
-| The share falls with the square of the ticks' lateness, to 4 MB a second. | 38, 33 | 0, 1 | 8.0, 7.9 |
-| Repair leaves a neighbour 128 KiB to read, and not 512. | 17 | 1 | 8.4 |
-| A: a trunk's credit stays at 4 MiB. | 34 | 0 | 8.9 |
-| B: after a wait for the poller of over 4 ms, the backlog rests three times as long, and gets the least slice. | 3 | 0 | 8.4 |
-| C: it rests while a neighbour has 128 KiB to read, for up to 100 ms. | 4 | 1 | 8.3 |
-| A, B and C | 0, 7 | 0, 1 | 9.8, 9.8 |
-| The share is 3 MB a second for each core. | 0, 10 | 0, 0 | 11.2, 16.8 |
-
-None was kept. None passed twice, and those that help most break something else:
-
-- The low share made 8 MB take 0.9 to 1.4 s in `TestLongLinkHeals`, against 0.7 to 0.9.
-- By arithmetic, A holds a trunk of 225 ms to 19 MB a second.
-- A heavy stream counts as a backlog. So by arithmetic, B leaves a node whose clients keep its poller 16 ms away one delivery of 56 KiB in 64 ms, and its region falls behind with no fault.
-- By reading, C does the same while a neighbour copies, since a copy keeps 512 KiB unread.
-
-**Untried:** a share that starts low, lets the promised 8 MB through at once, and doubles while both ends' ticks are on time. It would charge only repair, and need no word from the receiver before the first clump. Standing by, the size of steps and the pace of settling all go by the same rate, and would have to be parted from it.
-
-## More threads, sooner
-
-Reads were also late in `TestLongLinkHeals`, whose backlog is only 8 MB. A node takes [more threads](one-thread-until-busy.md) after a window in which it has used 0.95 of a core. An idle node's window lasts 100 ms, and a thread whose host steals a tenth of its time never gets there.
-
-Now a backlog's turn calls for them once other work has kept it waiting for 4 ms. These are healings of 8 MB a side, on eight cores with mostly 15 to 35% of steal. Each pair was run alternately.
-
-| | healings | slowest local read in each, ms | their median | converged, s |
-| --- | --- | --- | --- | --- |
-| before | 12 | 61 to 150 | 104 | 0.72 to 0.92 |
-| **threads on that call** | 12 | 41 to 117 | 59 | 0.74 to 0.92 |
-| before | 8 | 71 to 151 | 104 | 0.70 to 0.96 |
-| all threads, always | 8 | 51 to 107 | 83 | 0.80 to 1.05 |
-
-Its effect on the long backlogs above was not measured.
-
-## Where the link forbids 1 s
-
-A backlog of B bytes takes at least 1.17 B / C + 112 ms over a path of 225 ms and C bytes a second. The factor is [our framing](pacing-a-trunk.md) of 300 B values. Finding that the cut has ended adds a round trip. The tests give each of three pairs of hosts its own link.
-
-| C | most in 1 s, MB | 8 MB, s | 64 MB, s | 192 MB, s |
-| --- | --- | --- | --- | --- |
-| 100 Mbit/s, shared | 9.5 | 0.86 | 6.1 | 18.1 |
-| 3 × 100 Mbit/s | 28 | 0.36 | 2.1 | 6.1 |
-| 1 Gbit/s, shared | 95 | 0.19 | 0.71 | 1.9 |
-| 3 × 1 Gbit/s | 285 | 0.14 | 0.31 | 0.71 |
-
-So no design gets 64 or 192 MB of incompressible values over the narrow test's links in a second, even with no framing. The other misses are ours: 8 MB took 1.35 s there, and on the wide links the nodes' processors are the limit.
-
-## Tests
-
-`sim/opentimes_test.go` shows each missed limit as an expected failure. Simulated work takes no time, so those stories limit the bytes that a node takes in. With only the links narrow, `TestNoResidentWaitsForARepair` passes.
