@@ -29,7 +29,7 @@ import (
 
 // Layout names the form of all that this program keeps, down to the fields of a Note.
 func Layout() string {
-	const meaning = 2 // raise it if a field comes to mean something else, or if a replay now changes what it reads
+	const meaning = 3 // raise it if a field comes to mean something else, or if a replay now changes what it reads
 	return fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprintf("%d %d %+v %+v", meaning, mvcc.Fingerprint(), Note{}, replica.Kept{})))
 }
 

@@ -20,8 +20,8 @@ import (
 //
 //	length (4) | check of the length (4) | batch | chain (8)
 const (
-	// format rises with each release whose batches the one before cannot replay. Up to 2ca5181a it was 1.
-	format = 2
+	// format rises with each release whose batches the one before cannot replay. Up to 2ca5181a it was 1, and in a58caa59 it was 2.
+	format = 3
 
 	manifestName  = "journal.manifest"
 	manifestMagic = "WPJMANIF"
