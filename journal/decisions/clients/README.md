@@ -1,0 +1,30 @@
+<!-- Generated by: go test ./test/manual -rewrite -->
+
+# Decisions: clients
+
+22 entries of [the journal](../../README.md).
+
+| entry | about | state |
+| --- | --- | --- |
+| [Routing and connections in the client](client-connections.md) | routing, and sharing connections | current |
+| [Leaving a silent server](client-failover.md) | leaving a silent server | replaced by [go-client-silence](go-client-silence.md) |
+| [A browser's token in cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
+| [Decisions in the clients](decisions-in-the-clients.md) | typed decisions, their fakes, Django's counters, and what they cost | current |
+| [Fakes that show a dropped token, and the wait in a span](fakes-and-spans.md) | fakes that show a dropped token | current |
+| [Rolling tokens out, and finding one that is dropped](finding-a-dropped-token.md) | rollouts, clients' names, `WP.TOKEN` and a store for express-session | current |
+| [Silence and slowness in the Go client](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
+| [Handles in Node.js, and streams without trailers](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
+| [A message's ID fixes the write's version](ids-from-messages.md) | making a redelivery the same write | replaced in part by [servers-stamp-messages](../protocol/servers-stamp-messages.md) |
+| [Keeping clients off a node that cannot serve](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
+| [Why the Go client is not a module of its own](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |
+| [Which region is a client's own](own-region.md) | which servers may answer a read with no token | current |
+| [The Python client](python-client.md) | one core for blocking and asyncio calls | current |
+| [Python never guesses a session](python-never-guesses.md) | sessions in generators, and Django's logout | current |
+| [Python threads beside far calls](python-threads-beside-far-calls.md) | a profile, and three trials that were not kept | open |
+| [redis-py after all its nodes were replaced](redis-py-and-drained-nodes.md) | making redis-py read the slots again | current |
+| [A `with session:` belongs to its generator](sessions-in-generators.md) | sessions in streamed Python bodies | replaced by [python-never-guesses](python-never-guesses.md) |
+| [Silence is judged by connection](silence-by-connection.md) | how Node.js and Python tell a dead connection from a waiting call | current |
+| [Carrying a stream's session by a mark](streams-by-marks.md) | carrying a stream's session without trailers | current |
+| [A token is joined, never replaced](tokens-on-the-way.md) | carrying the token through proxies and middleware | replaced in part by [streams-by-marks](streams-by-marks.md) |
+| [Several clusters in one token](two-clusters.md) | several clusters in one token | current, but [only with an option](../../bugs/clients/the-wrong-cluster.md) |
+| [The client's clock, and when a write takes a new ID](write-ids.md) | the client's clock, and when a write takes a new ID | current, but [an ID that may have landed stays](../../bugs/clients/unseen-suspensions.md) |

@@ -1,0 +1,25 @@
+<!-- Generated by: go test ./test/manual -rewrite -->
+
+# Decisions: the protocol and tokens
+
+17 entries of [the journal](../../README.md).
+
+| entry | about | state |
+| --- | --- | --- |
+| [A barrier for streams](a-barrier-for-streams.md) | marks, polls and pins, and their cost | current |
+| [A gateway of commands](a-gateway-of-commands.md) | calls apart from replicas, and a state machine for each command | current |
+| [A replica in parts](a-replica-in-parts.md) | recovery behind one check, and a read rule for outsiders | current |
+| [Cluster time under queues](clock-under-queues.md) | keeping cluster time while links queue | current |
+| [Commands on one key](commands-on-one-key.md) | Redis's commands as pure functions, and the stored form of collections | current |
+| [Decisions: Paxos out of ordinary writes](decisions.md) | conditional writes and counters, by Paxos out of ordinary writes | open |
+| [A token's times are claims](forged-tokens.md) | why an altered token harms no other session | current, but [plain reads poll anew](../../bugs/writes/plain-reads-that-missed.md) |
+| [The heartbeat, the stream and the margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
+| [Homes](homes.md) | which region decides a key, and how that changes | current |
+| [Copies of hot keys, forwarding, or going straight to a seat](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
+| [The list of latest writes in a token](latest-writes-in-tokens.md) | why a token lists its latest writes | current |
+| [Three planes between regions, or one crossing](one-crossing.md) | three streams between regions, or one | current |
+| [Keeping some keys in some regions](scopes.md) | keeping some keys in some regions alone | open |
+| [Scripts](scripts.md) | Lua under a limit of work, and the flaws of its compiler | current |
+| [Servers stamp messages](servers-stamp-messages.md) | why a server dates each message | current |
+| [Why a check on one shard, with a 2-of-3 watermark](why-this-protocol.md) | why a read checks one shard, with a watermark of two in three | current |
+| [Wrong wall clocks, and suspended machines](wrong-wall-clocks.md) | wrong clocks and suspended machines | replaced in part by [waiting-for-witnesses](../restarts/waiting-for-witnesses.md) |

@@ -1,0 +1,31 @@
+<!-- Generated by: go test ./test/manual -rewrite -->
+
+# Decisions: storage and memory
+
+23 entries of [the journal](../../README.md).
+
+| entry | about | state |
+| --- | --- | --- |
+| [A restart that keeps memory](a-restart-that-keeps-memory.md) | planned restarts and upgrades with no replay | current |
+| [A slow third replica](a-slow-third-replica.md) | when a write takes the disk at once | current |
+| [A store in shared memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | current |
+| [A mapped tail for the journal](a-tail-for-the-journal.md) | appending with no system call | current |
+| [A change of TTL beside a fill](a-ttl-change-beside-a-fill.md) | an `EXPIRE` that a fill undid, and one that cancelled a fill | current |
+| [A change of TTL that finds nothing is a delete](a-ttl-change-that-finds-nothing.md) | an `EXPIRE` of an evicted key, and a late extension | current |
+| [Bounding the first step of a copy and of a checkpoint](bounded-steps.md) | copies and checkpoints in small steps | current |
+| [Cheaper settling](cheaper-settling.md) | what each copy of a write costs | current |
+| [Values are compressed once, with dictionaries that travel ahead of them](compression.md) | compressing once, with dictionaries that travel ahead of their values | open |
+| [What to evict](eviction.md) | what to evict | current, but [its tombstone loses to the value](../../bugs/storage/evictions-that-travelled.md) |
+| [Headroom across regions](headroom-across-regions.md) | large writes that overfilled another region | current |
+| [Flow control by headroom](headroom.md) | slowing writers before memory fills | open |
+| [The journal on disk: write(2), chained checksums and a witness](journal-on-disk.md) | appending, and proving a journal whole | current, but appends go to [a mapped tail](a-tail-for-the-journal.md) |
+| [Large replies and half-sent commands](large-replies.md) | the memory that large replies take | current |
+| [Large writes and the bound on resident memory](large-writes.md) | the memory that large writes take | open |
+| [One record and one merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
+| [Nothing settles into full memory](settling-into-full-memory.md) | one place that judges room | current |
+| [Writes that cannot be shown yet wait on disk](spilling.md) | writes that wait on disk | current |
+| [Settled versions live in packed slabs behind an ordered index](table-in-slabs.md) | values off the Go heap | current |
+| [The door](the-door.md) | the relay as a machine's entry server: built, measured and taken out | open |
+| [Expiry, and tombstones on disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
+| [A default limit of 70%, and three times that on disk](using-the-machine.md) | the default memory limit, and the disk that a node needs | open |
+| [What waits for the disk](waiting-for-the-disk.md) | which replies wait for a sync | current |

@@ -1,0 +1,19 @@
+<!-- Generated by: go test ./test/manual -rewrite -->
+
+# Measurements
+
+11 entries of [the journal](../README.md).
+
+| entry | about | state |
+| --- | --- | --- |
+| [Checks of 4c0be370](checks-of-4c0be370.md) | the last checks of the fixes, and timed tests beside a busy disk | open |
+| [Figures on one machine](figures-on-one-machine.md) | every run beside Valkey, with its commit | current |
+| [Figures on sixty machines](figures-on-sixty-machines.md) | 600 nodes under load and faults | open |
+| [The first version](first-version.md) | the first figures | replaced by [later figures](figures-on-one-machine.md) |
+| [What an idle node costs, from 18 to 600 nodes](idle-cost-by-size.md) | what an idle node costs | current |
+| [Resting: slower ticks for an idle cluster](resting.md) | slower ticks for an idle cluster, and why they were left out | open |
+| [Six hundred nodes](six-hundred-nodes.md) | what ran out first | current |
+| [The main job on sixty machines](the-main-job-on-sixty-machines.md) | bookings on 600 nodes, against 6069996 | open |
+| [Setting up Valkey as the peer](valkey-tuning.md) | setting Valkey up fairly | current |
+| [What the fixes of decisions cost](what-the-fixes-of-decisions-cost.md) | bookings and counters, against 2ca5181a | current |
+| [Where the time goes](where-the-time-goes.md) | each phase of the main job beside its limit, and the loads that it handles worst | open |
