@@ -8,7 +8,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
-// The part of the story that only the fifth release can be told.
+// The part of the story that only the fifth release and later ones can be told.
+
+func decides(release string) bool { return release == fifthRelease || release == sixthRelease }
 
 // westPrefix begins the keys whose home is not the default one.
 const westPrefix = "west:"

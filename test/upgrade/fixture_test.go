@@ -31,6 +31,7 @@ const (
 	thirdRelease  = "7bc46f7"
 	fourthRelease = "6069996"
 	fifthRelease  = "2ca5181a"
+	sixthRelease  = "a58caa59"
 )
 
 const (
@@ -71,6 +72,9 @@ var fixtures = []fixture{
 	{release: thirdRelease, name: kindsName, port: 29400, signal: syscall.SIGTERM},
 	{release: fourthRelease, name: kindsName, port: 29500, signal: syscall.SIGTERM},
 	{release: fifthRelease, name: kindsName, port: 29600, signal: syscall.SIGTERM},
+	{release: sixthRelease, name: "stopped", port: 29900, signal: syscall.SIGTERM},
+	{release: sixthRelease, name: "killed", port: 30000, signal: syscall.SIGKILL, inPlace: true},
+	{release: sixthRelease, name: kindsName, port: 30100, signal: syscall.SIGTERM},
 }
 
 func (f fixture) path() string { return filepath.Join("testdata", f.release, f.name+".zip") }

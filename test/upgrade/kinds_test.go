@@ -31,7 +31,7 @@ func (s *story) writeRowsAndValues(phase, release string) {
 		e.do("EXPIRE", key, century)
 		return string(e.do("WP.GET", key, "new").Elems[0].Text)
 	})
-	if release != fifthRelease {
+	if !decides(release) {
 		return
 	}
 	decide := func(key, token, command string) string {
@@ -39,5 +39,9 @@ func (s *story) writeRowsAndValues(phase, release string) {
 	}
 	kind("counter", served, func(key string) string { return decide(key, fill(e, key, "398", "new"), "INCR") })
 	kind("hold", served, func(key string) string { return decide(key, "new", "SET 399 NX") })
-	kind("touched-row", decidedHint, func(key string) string { return decide(key, fill(e, key, "399", "new"), "EXPIRE "+century) })
+	touched := served
+	if release == fifthRelease {
+		touched = decidedHint
+	}
+	kind("touched-row", touched, func(key string) string { return decide(key, fill(e, key, "399", "new"), "EXPIRE "+century) })
 }

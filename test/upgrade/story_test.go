@@ -53,9 +53,12 @@ func (s *story) tell(release string) {
 		s.writeNewerKinds("checkpoint")
 		s.writeNewestKinds("checkpoint", release)
 	}
-	if release == fifthRelease {
+	if decides(release) {
 		s.command("home", "set", westPrefix, "us-west")
 		s.writeDecided("checkpoint")
+	}
+	if release == sixthRelease {
+		s.writeCrossings("checkpoint")
 	}
 	s.forceCheckpoint()
 	if second {
@@ -67,8 +70,11 @@ func (s *story) tell(release string) {
 		s.writeNewerKinds("tail")
 		s.writeNewestKinds("tail", release)
 	}
-	if release == fifthRelease {
+	if decides(release) {
 		s.writeDecided("tail")
+	}
+	if release == sixthRelease {
+		s.writeCrossings("tail")
 	}
 	s.writeEveryKind("tail")
 

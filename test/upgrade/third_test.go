@@ -81,7 +81,7 @@ func (s *story) writeNewestKinds(phase, release string) {
 		})
 	}
 
-	if release == fifthRelease { // it lets no fill dispute a Set
+	if decides(release) { // it lets no fill dispute a Set
 		return
 	}
 	// Only the digest of the fill that lost keeps such a write from read-through calls.
