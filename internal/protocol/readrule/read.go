@@ -42,15 +42,6 @@ func Read(view *nodeview.View, st *Standing, keys Versions, req *wire.Request, r
 	return &rd.Reply
 }
 
-// ReadShared is Read for a shard's store that may change meanwhile, as one in another process does.
-func ReadShared(view *nodeview.View, st *Standing, keys *mvcc.Reader, shard keyspace.Shard, req *wire.Request, rd *Reading) *wire.Reply {
-	keys.Begin(shard, st.Generation)
-	if reply := Read(view, st, keys, req, rd); keys.Sure() {
-		return reply
-	}
-	return nil
-}
-
 // holdsKeys reports whether the reader has the replica's table of scopes, and that gives it the keys.
 func (st *Standing) holdsKeys(table *topology.Scopes, req *wire.Request) bool {
 	if table == nil {

@@ -13,13 +13,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// Standing is how far a replica had come at one moment. It holds no pointers, so it
-// can be copied to another process.
+// Standing is how far a replica had come at one moment.
 type Standing struct {
 	Home stamp.Region
 	Now  stamp.Time
-	// Generation is that of the store, if that is shared.
-	Generation uint64
 	// Serving says that the replica was active, had caught up and was current.
 	Serving bool
 	// Watermark is how far the replica has each region's writes, and Horizon how far they have settled.

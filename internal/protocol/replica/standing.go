@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -21,12 +20,6 @@ func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 	st := &rd.standing
 	s.standingFor(req, st)
 	s.addForOnlookers(st)
-	if s.env.Tuning.Has(nodeview.OldStandings) && s.old != nil {
-		st = s.old
-	}
-	if s.env.Tuning.Has(nodeview.SharedStores) {
-		return readrule.ReadShared(&s.env.View, st, s.store.Reader(), s.shard, req, &rd.Reading)
-	}
 	if !s.spilled.Empty() { // looking at what has spilled fills buffers, and may bring it back
 		view := s.needs(&req.Cut)
 		if view.Merge(&st.Floor); s.store.SpillMayShow(&mvcc.View{At: view}) {
@@ -34,15 +27,6 @@ func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
 		}
 	}
 	return readrule.Read(&s.env.View, st, s.store, req, &rd.Reading)
-}
-
-func (s *reads) Standing(st *readrule.Standing) {
-	s.standingFor(new(wire.Request), st)
-	s.addForOnlookers(st)
-	st.Generation = s.store.Publish()
-	for j := range st.Stamped {
-		st.Stamped[j] = s.local().logs[j].lastStamp()
-	}
 }
 
 // addForOnlookers sets the parts of st that the replica's own reads know better.
@@ -91,11 +75,3 @@ func (o *owner) CameByCopy(e *mvcc.Entry) bool {
 }
 
 func (o *owner) MayBeRefused(t stamp.Time) bool { return o.gate.MayBeRefused(t) }
-
-// keepOldStanding takes one so seldom that the horizon passes each.
-func (s *reads) keepOldStanding() {
-	if s.env.Tuning.Has(nodeview.OldStandings) && (s.old == nil || s.env.Now-s.old.Now > 5*step) {
-		s.old = new(readrule.Standing)
-		s.Standing(s.old)
-	}
-}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
@@ -55,7 +54,8 @@ func TestAnOldStandingAnswersRightlyOrNotAtAll(t *testing.T) {
 	} {
 		s, st, got := servingReplica(), new(readrule.Standing), ""
 		s.env.Scopes = &topology.Scopes{Version: topology.ScopesVersion{Step: 1}}
-		s.reads.Standing(st)
+		s.reads.standingFor(new(wire.Request), st)
+		s.reads.addForOnlookers(st)
 		c.since(s, st)
 		req := &wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{c.token}}
 		if reply := readrule.Read(&s.env.View, st, s.store, req, new(readrule.Reading)); reply != nil {
@@ -64,11 +64,5 @@ func TestAnOldStandingAnswersRightlyOrNotAtAll(t *testing.T) {
 		if got != c.want {
 			t.Errorf("when %s, the read gives %q, want %q", name, got, c.want)
 		}
-	}
-}
-
-func TestAStandingHoldsNoPointers(t *testing.T) {
-	if binary.Size(readrule.Standing{}) <= 0 {
-		t.Error("it has a field of no fixed size")
 	}
 }

@@ -30,7 +30,7 @@ func holderReads(write mvcc.Record, laterResults int, onDisk bool) string {
 		e := &mvcc.Entry{Origin: 1, Coordinator: coordinator, From: at, Safe: at, Record: r}
 		e.Own([]byte("seat"), r.Value)
 		if crossings.Note(store, e.Hash, e.Key, &e.Record, e, mvcc.Wait{}); onDisk {
-			store.AddToSpill(e)
+			store.Spill.Add(e)
 		} else {
 			store.Add(e)
 		}

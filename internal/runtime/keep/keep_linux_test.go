@@ -35,14 +35,12 @@ func (s *store) save() Memory {
 	return testutil.Must(Save(&Note{Node: kept}, slab.Arenas{s.arena}))
 }
 
-func (s *store) restart(t testing.TB, shared bool) {
+func (s *store) restart(t testing.TB) {
 	note, arenas, err := s.save().Load()
 	testutil.NoError(t, err)
 	s.arena = arenas[0]
 	s.arena.Resume(&note.Node.Arenas[0])
-	if s.Store = mvcc.New(s.arena); shared {
-		s.Share(0, 0)
-	}
+	s.Store = mvcc.New(s.arena)
 	s.Resume(&note.Node.Replicas[0].Store)
 }
 
@@ -88,7 +86,7 @@ func TestAStoreThatIsKeptGoesOnAsIfItHadNeverStopped(t *testing.T) {
 		steady.change(round)
 		kept.change(round)
 		kept.arena.Loosen()()
-		kept.restart(t, round%3 != 0)
+		kept.restart(t)
 		if want, got := steady.totals(), kept.totals(); got != want {
 			t.Fatalf("round %d: the totals are %s; want %s", round, got, want)
 		}
@@ -148,7 +146,7 @@ func BenchmarkHandover(b *testing.B) {
 			}
 			s.arena.Loosen()()
 			for b.Loop() {
-				s.restart(b, false)
+				s.restart(b)
 			}
 			b.ReportMetric(float64(s.arena.Bytes())/1e9, "GB")
 		})

@@ -29,18 +29,3 @@ func TestDisplacedKeysExpireAndArePurged(t *testing.T) {
 		s.now += 101 * stamp.Second
 	}
 }
-
-func TestAReaderTakesNoDisplacedKeyForAbsent(t *testing.T) {
-	const keys = 3000
-	s, rd := sharedOnHeap()
-	for i := range keys {
-		s.Put(craftedKey(i), Record{Version: stamp.Version{Time: longAgo}})
-	}
-	generation := s.Publish()
-	for i := range keys {
-		rd.Begin(7, generation)
-		if r, _ := rd.Find(craftedHash, craftedKey(i), &View{At: stamp.Vector{longAgo}}); rd.Sure() && r.Flags&Dead != 0 {
-			t.Fatalf("it is sure that key %d is absent", i)
-		}
-	}
-}

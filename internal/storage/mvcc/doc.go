@@ -12,7 +12,6 @@
 //   - The parts of a history: writes, dots, revision, rows, marks.
 //   - A read: store, lookup, changes. Spill and archived look on disk.
 //   - Unsettled entries: chain, chains, alikechains, queue, walk, stuck. Put and early settle them.
-//   - Reads from other processes: shared and ring write, and reader reads.
 //   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps, message. Changes of TTL: retime. Decisions: decided, dates.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
 //   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.

@@ -11,6 +11,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
+// layout is raised when the same bytes of a kept store come to mean something else.
+const layout = 4
+
 // Fingerprint names the form in which this program keeps a store. Beside the layout's number, it
 // has every byte of a sample store, so that it also tells of a change for which nobody raised that.
 func Fingerprint() uint64 {

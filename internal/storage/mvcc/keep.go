@@ -44,7 +44,6 @@ func (s *Store) ScanArchive(cursor uint64, visit func(key []byte, r Record)) (ne
 
 // Keep is Clear, but leaves the table's records in the arena for Resume.
 func (s *Store) Keep() Kept {
-	s.disown()
 	k := Kept{
 		Table: s.settled.Keep(), Dead: s.dead, Reserved: s.reserved, Expiring: s.expiring, DeadBytes: s.deadBytes, MarkedBytes: s.markedBytes,
 		Expiries: s.expiries.due, Lapses: s.lapses.due,
@@ -58,7 +57,6 @@ func (s *Store) Keep() Kept {
 
 // Resume gives an empty store the table that was kept in its arena. The caller must raise the Horizon to what it was.
 func (s *Store) Resume(k *Kept) {
-	s.disown()
 	s.settled.Resume(&k.Table)
 	s.dead, s.reserved, s.expiring, s.deadBytes, s.markedBytes = k.Dead, k.Reserved, k.Expiring, k.DeadBytes, k.MarkedBytes
 	s.expiries, s.lapses = k.Expiries.sweeper(), k.Lapses.sweeper()

@@ -54,7 +54,6 @@ func (s *Store) replace(at *slot, hash uint64, key []byte, r *Record) {
 		s.tally(hash, key, &at.old, -1)
 	}
 	s.tally(hash, key, r, 1)
-	s.publishTimes()
 	s.settled.Set(&at.place, key, r)
 }
 

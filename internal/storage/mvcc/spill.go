@@ -16,12 +16,6 @@ type Spill interface {
 	Recall(hash uint64, view *stamp.Vector, from stamp.Version) []*Entry
 }
 
-// AddToSpill is Add for an entry that must wait on disk.
-func (s *Store) AddToSpill(e *Entry) {
-	s.Spill.Add(e)
-	s.shared.warnOf(e)
-}
-
 // SpillMayShow reports whether a lookup with this view may read the disk, and change the store.
 func (s *Store) SpillMayShow(view *View) bool {
 	return s.hasSpilled() && view.reaches(s.Spill.ShowsFrom())

@@ -10,7 +10,6 @@ import (
 // eviction does. It goes on from cursor until it has done the work of about budget
 // changes. It returns the next cursor, which is zero at the end, and what is left.
 func (s *Store) Void(before stamp.Time, cursor uint64, budget int64) (next uint64, left int64) {
-	s.disown()
 	var ended []byte
 	work := budget * changeCost
 	for more := true; more; more = cursor != 0 && work > 0 {

@@ -1,7 +1,5 @@
 package slab
 
-import "os"
-
 // Arenas are all of one owner's. They share nothing, so each may be used by another goroutine.
 type Arenas []*Arena
 
@@ -29,21 +27,6 @@ func (as Arenas) Groom(budgetBytes int) (packed bool) {
 		packed = packed && a.Packed()
 	}
 	return packed
-}
-
-// ReadOnly returns that of each.
-func (as Arenas) ReadOnly() (files []*os.File, err error) {
-	for _, a := range as {
-		file, err := a.ReadOnly()
-		if err != nil {
-			for _, opened := range files {
-				opened.Close()
-			}
-			return nil, err
-		}
-		files = append(files, file)
-	}
-	return files, nil
 }
 
 // Close closes each.

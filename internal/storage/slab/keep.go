@@ -73,7 +73,7 @@ func (a *Arena) Keep() (Kept, error) {
 
 // Heir is what Inherit returns, for an Arena on the heap.
 func (a *Arena) Heir() *Arena {
-	return &Arena{onHeap: true, roots: a.roots, spaces: registry[[]byte]{items: a.spaces.items}}
+	return &Arena{onHeap: true, spaces: registry[[]byte]{items: a.spaces.items}}
 }
 
 // Resume has an Arena from Inherit or Heir go on from what Keep returned. Every owner of a
@@ -139,7 +139,7 @@ func (a *Arena) Loosen() func() {
 
 // Dump writes all the memory of an Arena on the heap, and the sizes by which any Arena is laid out.
 func (a *Arena) Dump(w io.Writer) {
-	fmt.Fprint(w, chunkBytes, pieceBytes, hugeBytes, MaxBlockBytes, RootBytes)
+	fmt.Fprint(w, chunkBytes, pieceBytes, hugeBytes, MaxBlockBytes)
 	for _, mem := range a.spaces.items {
 		fmt.Fprintf(w, "%s", mem)
 	}

@@ -2,7 +2,6 @@ package slab
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"unsafe"
 
@@ -26,7 +25,7 @@ func NewFile(label string) (*os.File, error) {
 	return file, nil
 }
 
-// NewShared returns an Arena that other processes can read; see ReadOnly.
+// NewShared returns an Arena whose memory can outlive this program; see Detach.
 func NewShared() (*Arena, error) {
 	file, err := NewFile("waypoint-store")
 	if err != nil {
@@ -42,27 +41,21 @@ func NewShared() (*Arena, error) {
 	return a, nil
 }
 
-// sealSize keeps readers from ever faulting past the file's end.
+// sealSize keeps a mapping from ever faulting past the file's end.
 func sealSize(file *os.File) error {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	return os.NewSyscallError("fcntl", err)
 }
 
-// ReadOnly returns a file for Map, through which nothing can be written. The memory has no name,
-// and only this user may open it again.
-func (a *Arena) ReadOnly() (*os.File, error) {
-	return os.Open(fmt.Sprint("/proc/self/fd/", a.file.Fd()))
-}
-
 // mapFile maps the whole file where huge pages can back it. That takes addresses, but no memory.
-func mapFile(file *os.File, protection int) ([]byte, error) {
+func mapFile(file *os.File) ([]byte, error) {
 	room, err := unix.MmapPtr(-1, 0, nil, fileBytes+hugeBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
 	all, skip := unsafe.Slice((*byte)(room), fileBytes+hugeBytes), -uintptr(room)%hugeBytes
 	mem := all[skip:][:fileBytes:fileBytes]
-	if _, err := unix.MmapPtr(int(file.Fd()), 0, unsafe.Pointer(&mem[0]), fileBytes, protection, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+	if _, err := unix.MmapPtr(int(file.Fd()), 0, unsafe.Pointer(&mem[0]), fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
 		unmapFile(all)
 		return nil, os.NewSyscallError("mmap", err)
 	}

@@ -1,43 +1,31 @@
 package slab
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-func sharedArena(t *testing.T) (*Arena, *os.File) {
-	a := testutil.Must(NewShared())
-	file := testutil.Must(a.ReadOnly())
-	t.Cleanup(func() { a.Close(); file.Close() })
-	return a, file
-}
-
 func TestOnlyItsUserMayOpenASharedArenaAndOnlyToRead(t *testing.T) {
-	_, file := sharedArena(t)
+	a := testutil.Must(NewShared())
+	defer a.Close()
+	file := a.file
 	if mode := testutil.Must(file.Stat()).Mode().Perm(); mode != 0o400 {
 		t.Errorf("its mode is %v", mode)
 	}
-	if _, err := mapFile(file, unix.PROT_READ|unix.PROT_WRITE); !errors.Is(err, unix.EACCES) {
-		t.Errorf("mapping it for writing gave %v", err)
-	}
 	other := testutil.Must(os.Open(os.DevNull))
 	defer other.Close()
-	if _, err := Map(other); err == nil {
+	if _, err := Inherit(other); err == nil {
 		t.Error("another file passes for an arena")
 	}
 }
 
 func TestASharedArenaReturnsItsMemoryAndOutlivesItsWriter(t *testing.T) {
 	const size = 1024
-	a, file := sharedArena(t)
-	m := testutil.Must(Map(file))
-	defer m.Close()
+	a := testutil.Must(NewShared())
+	file := a.file
 	used := func() int64 { return 512 * testutil.Must(file.Stat()).Sys().(*syscall.Stat_t).Blocks }
 	owner, refs := a.Register(func(_, _ Ref) {}), make([]Ref, 2*poolFromBytes/size)
 	for i := range refs {
@@ -56,7 +44,9 @@ func TestASharedArenaReturnsItsMemoryAndOutlivesItsWriter(t *testing.T) {
 		t.Errorf("the file still takes %d bytes", used())
 	}
 	copy(a.Block(refs[0])[2:], "fare")
-	if a.Close(); string(m.Block(refs[0])[2:6]) != "fare" {
-		t.Error("the reader has lost the last block")
+	heir := testutil.Must(Inherit(a.Detach()))
+	defer heir.Close()
+	if string(heir.shared[refs[0]<<alignBits:][2:6]) != "fare" {
+		t.Error("its heir has lost the last block")
 	}
 }

@@ -19,7 +19,4 @@ func NewFile(string) (*os.File, error) { return nil, errNotLinux }
 // NewShared fails.
 func NewShared() (*Arena, error) { return nil, errNotLinux }
 
-// ReadOnly fails.
-func (*Arena) ReadOnly() (*os.File, error) { return nil, errNotLinux }
-
-func mapFile(*os.File, int) ([]byte, error) { return nil, errNotLinux }
+func mapFile(*os.File) ([]byte, error) { return nil, errNotLinux }

@@ -51,7 +51,7 @@ func TestCraftedKeysAreSpreadBySecretAndOutlastARestart(t *testing.T) {
 // A district's closed segments go on taking displaced keys.
 func TestASegmentOutgrowsTheLargestClass(t *testing.T) {
 	for _, arena := range []*slab.Arena{mapped(t), slab.NewOnHeap()} {
-		x := newIndex(arena, nil)
+		x := newIndex(arena)
 		for x.depth < maxDepth {
 			x.deepen()
 		}

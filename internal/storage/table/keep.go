@@ -23,7 +23,6 @@ func (t *Table) Keep() Kept {
 		return Kept{}
 	}
 	k := Kept{x.owner, t.keys, slices.Clone(x.directory), x.displacement}
-	t.root.point(0)
 	x.setDirectory(nil)
 	t.index, t.keys = nil, 0
 	return k
@@ -34,7 +33,7 @@ func (t *Table) Resume(k *Kept) {
 	if k.Owner == 0 {
 		return
 	}
-	x := &index{arena: t.arena, root: t.root, owner: k.Owner, displacement: k.Displacement, depth: uint8(bits.Len(uint(len(k.Directory) - 1)))}
+	x := &index{arena: t.arena, owner: k.Owner, displacement: k.Displacement, depth: uint8(bits.Len(uint(len(k.Directory) - 1)))}
 	t.arena.Rejoin(x.owner, x.moved)
 	x.setDirectory(slices.Clone(k.Directory))
 	t.index, t.keys = x, k.Keys

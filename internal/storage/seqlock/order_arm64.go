@@ -1,4 +1,0 @@
-package seqlock
-
-func orderWrites()
-func orderReads()
