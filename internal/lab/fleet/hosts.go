@@ -83,6 +83,16 @@ func (p *Plan) check() error {
 
 func (h Host) addr(port int) string { return net.JoinHostPort(h.Name, strconv.Itoa(port)) }
 
+// ListenAddr is where this host listens on a port. A host may resolve its own name to an
+// address that others cannot reach.
+func (p *Plan) ListenAddr(port int) string {
+	host := p.Hosts[p.Index]
+	if net.ParseIP(host.Name) == nil {
+		host.Name = "0.0.0.0"
+	}
+	return host.addr(port)
+}
+
 // cluster describes every host's nodes. Each host works out the same.
 func (p *Plan) cluster() *clusterfile.File {
 	f := new(clusterfile.File)

@@ -3,10 +3,8 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
-	"strconv"
 	"syscall"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/launch"
@@ -30,10 +28,7 @@ func Relay(ctx context.Context, nodes []*Node, action, binary string) error {
 	relay, host := process{"relay", p}, p.Hosts[p.Index]
 	switch all := len(nodes) == host.Nodes; {
 	case action == "start", action == "restart", action == "wipe":
-		listen := host.addr(p.Port + host.Nodes*portsPerNode)
-		if net.ParseIP(host.Name) == nil {
-			listen = "0.0.0.0:" + strconv.Itoa(p.Port+host.Nodes*portsPerNode)
-		}
+		listen := p.ListenAddr(p.Port + host.Nodes*portsPerNode)
 		return relay.start(func() (*exec.Cmd, *os.File, error) {
 			return launch.Logged(binary, relay.logPath(), "relay", "--socket", p.relaySocket(), "--listen", listen, "--advertise", host.Name, "--keys="+p.Keys)
 		})
