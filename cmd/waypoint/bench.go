@@ -24,7 +24,7 @@ import (
 type benchCmd struct {
 	Run   benchRunCmd   `cmd:"" default:"withargs" help:"Run the booking workload and check every answer (the default)."`
 	Peak  benchPeakCmd  `cmd:"" help:"Find the highest rate at which the cluster keeps up."`
-	Merge benchMergeCmd `cmd:"" help:"Merge the records of several generators into one report."`
+	Merge benchMergeCmd `cmd:"" help:"Merge the records of several generators into one report. It fails unless all are there."`
 	Wide  benchWideCmd  `cmd:"" help:"Time every command over a range of value sizes, key counts and connections."`
 	Echo  benchEchoCmd  `cmd:"" hidden:""`
 }
@@ -173,10 +173,15 @@ func (c *benchMergeCmd) Run() error {
 		if err != nil {
 			return err
 		}
-		if len(c.Region) == 0 || slices.ContainsFunc(record.Regions, func(name string) bool { return slices.Contains(c.Region, name) }) {
-			records = append(records, record)
-		}
+		records = append(records, record)
 	}
+	run, err := report.Merge(records...)
+	if err != nil {
+		return err
+	}
+	records = slices.DeleteFunc(records, func(r *report.Record) bool {
+		return len(c.Region) > 0 && !slices.ContainsFunc(r.Regions, func(name string) bool { return slices.Contains(c.Region, name) })
+	})
 	if len(records) == 0 {
 		return fmt.Errorf("none of the records is from a generator of %q", c.Region)
 	}
@@ -185,7 +190,7 @@ func (c *benchMergeCmd) Run() error {
 		return err
 	}
 	all.AddOutsideFaults(c.FaultAt)
-	return c.print(all)
+	return errors.Join(c.print(all), run.Whole())
 }
 
 type benchWideCmd struct {

@@ -42,6 +42,7 @@ type Config struct {
 	Near       []string `group:"Several generators" placeholder:"NAME" help:"Enter only through these nodes, zones or hosts."`
 	Generators []Peer   `group:"Several generators" placeholder:"REGION=HOST:PORT" help:"Every generator of the run, in the same order for all."`
 	Roam       bool     `group:"Several generators" help:"Make each hop at another generator of the region, as services on different hosts do."`
+	Sick       []string `group:"Several generators" placeholder:"NAME" help:"Hosts, as --near names them, that a fault will strike. Bookings that never ran on one are reported apart, as bystanders."`
 	Index      int      `group:"Several generators" help:"This generator's place in that list, from 0."`
 	Start      int64    `group:"Several generators" placeholder:"UNIX" help:"When measuring begins, in Unix seconds. A generator that is late sheds what it missed."`
 
@@ -77,6 +78,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--index %d is not a place in --generators, which lists %d", c.Index, len(c.Generators))
 	case len(c.Generators) > 1 && (c.Seed == 0 || c.Start == 0 && c.Duration > 0):
 		return errors.New("several generators need the same --seed and --start")
+	case len(c.Sick) > 0 && len(c.Near) == 0:
+		return errors.New("--sick needs --near, which says what host a generator is on")
 	case c.Roam && len(c.Generators) < 2:
 		return errors.New("--roam needs several generators")
 	case c.Crowd.Sessions > 0 && c.Crowd.At >= c.Duration:

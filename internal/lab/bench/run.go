@@ -56,6 +56,7 @@ type generator struct {
 	// joined is when the load begins: before measuring does, unless this generator is late.
 	joined time.Time
 	crew   crew
+	sick   bool // it runs on a host of Config.Sick
 }
 
 // Run preloads, puts the load on the target and returns what it measured, or nil
@@ -128,6 +129,7 @@ func newGenerator(cfg Config, target Target, progress io.Writer, fail context.Ca
 		meter: newMeter(time.Now()),
 	}
 	g.checker = truth.Checker{Schedule: truth.Schedule{Fares: cfg.Keys, Feeds: g.mix.feeds(cfg.Keys, cfg.FeedRate)}, Run: run, Began: uint32(g.born.Unix()), Preloaded: cfg.Preload}
+	g.sick = slices.ContainsFunc(cfg.Near, func(name string) bool { return slices.Contains(cfg.Sick, name) })
 	if cfg.Verify {
 		g.ledger = &ledger{trends: map[int]bool{}}
 	}

@@ -29,6 +29,8 @@ type carried struct {
 	Past      truth.Past
 	CacheTime time.Duration
 	Moved     bool
+	// Exposed says that the session has used the hot key, or run on a sick host.
+	Exposed bool
 }
 
 // session makes checked, timed and retried calls, one at a time.
@@ -97,6 +99,7 @@ func (s *session) readKey(prefix string, n uint64) string {
 }
 
 func (s *session) addFare(n int) {
+	s.Exposed = s.Exposed || n == 0 && s.g.cfg.Hot == "reads"
 	s.reads = append(s.reads, truth.Read{Key: s.readKey(s.g.names.fares, uint64(n)), Fare: n})
 }
 

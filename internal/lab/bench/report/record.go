@@ -28,6 +28,8 @@ type Counts struct {
 	// Sessions that overload refused at their first call. Each is a refusal, and no abort.
 	TurnedAwayBookings int64 `json:"turned_away_bookings"`
 	TurnedAwayOther    int64 `json:"turned_away_other"`
+	// Those of the aborted bookings that were bystanders; see Bystander.
+	AbortedBystanders int64 `json:"aborted_bystanders"`
 }
 
 // Add adds o to c.
@@ -48,6 +50,7 @@ func (c *Counts) Add(o Counts) {
 	c.Wrong += o.Wrong
 	c.TurnedAwayBookings += o.TurnedAwayBookings
 	c.TurnedAwayOther += o.TurnedAwayOther
+	c.AbortedBystanders += o.AbortedBystanders
 }
 
 // Timing names a kind of duration that is measured.
@@ -65,6 +68,9 @@ const (
 	VisibleFar
 	GeneratorLag
 	RoundTrip
+	// Bystander is a booking that never used the hot key, nor ran on a sick host. It is measured
+	// only in a run that has one of those.
+	Bystander
 	timings
 )
 
@@ -79,6 +85,7 @@ var timingNames = [timings]struct{ key, label string }{
 	VisibleFar:    {"visible_across", "  elsewhere, less one-way delay"},
 	GeneratorLag:  {"generator_lag", "generator lag"},
 	RoundTrip:     {"round_trip", "round trip of a PING"},
+	Bystander:     {"bystander", "bystander's booking"},
 }
 
 // Tally is everything measured in one second, or in many.
@@ -198,6 +205,21 @@ func Merge(records ...*Record) (*Record, error) {
 		all.absorb(r)
 	}
 	return all, nil
+}
+
+// Whole returns an error unless every generator of the run is in the record. Those that
+// fail to report are usually the slowest, so the rest would flatter the run.
+func (r *Record) Whole() error {
+	var missing []int
+	for g := range r.Setup.Generators {
+		if !slices.Contains(r.Generators, g) {
+			missing = append(missing, g)
+		}
+	}
+	if missing == nil {
+		return nil
+	}
+	return fmt.Errorf("the run does not count, since there is no record from generators %v", missing)
 }
 
 func (r *Record) absorb(o *Record) {

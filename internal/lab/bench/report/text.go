@@ -70,6 +70,9 @@ func (s *Summary) Text(timeline bool) string {
 	line("bookings a second", "%.1f", s.BookingsPerSec)
 	line("wrong answers", "%d", s.Wrong)
 	line("aborted bookings", "%d (%d after a change of region; %d other sessions)", s.Aborted, s.AbortedMoved, s.AbortedOther)
+	if n := s.Of(Bystander).Count; n > 0 {
+		line("  of them bystanders", "%d (of %d bookings that met no hot key and no sick host)", s.AbortedBystanders, n)
+	}
 	line("turned away at the first call", "%d bookings, %d other sessions", s.TurnedAwayBookings, s.TurnedAwayOther)
 	line("refusals", "%d (%d after a change of region; %d other errors)", s.Refusals, s.RefusalsMoved, s.Errors)
 	line("shed by the generator", "%d bookings, %d other, %d lost between generators", s.ShedBookings, s.ShedOther, s.LostHandoffs)
@@ -100,7 +103,7 @@ func (s *Summary) Text(timeline bool) string {
 	line("milliseconds", "%9s %9s %9s %9s %10s", "p50", "p99", "p99.9", "max", "count")
 	for t, name := range timingNames {
 		latency(name.label, s.Of(Timing(t)))
-		if slices.Contains([]Timing{Booking, ReadCall, WriteCall, VisibleNear, VisibleFar}, Timing(t)) && s.BeforeFaults != nil {
+		if slices.Contains([]Timing{Booking, Bystander, ReadCall, WriteCall, VisibleNear, VisibleFar}, Timing(t)) && s.BeforeFaults != nil {
 			latency("    before the first fault", s.BeforeFaults.Of(Timing(t)))
 			latency("    in the 5 s around faults", s.AroundFaults.Of(Timing(t)))
 		}
@@ -114,7 +117,7 @@ func (s *Summary) Text(timeline bool) string {
 		if r := w.Rise; r != nil {
 			line("  highest rise in traffic", "%.2fx in the busiest second of %s, and %.2fx over the window", r.Peak, r.Node, r.Mean)
 		}
-		for _, t := range []Timing{Booking, ReadCall, WriteCall, VisibleNear, VisibleFar} {
+		for _, t := range []Timing{Booking, Bystander, ReadCall, WriteCall, VisibleNear, VisibleFar} {
 			latency("  "+timingNames[t].label, w.Of(t))
 		}
 	}
