@@ -30,8 +30,10 @@ func (n *memory) fitLimit() {
 // addressable returns what the arenas would hold once the largest is full, if all went on growing in proportion.
 func addressable(arenas slab.Arenas) int64 {
 	var largest, others int64
+	capacity := int64(slab.MaxBytes)
 	for _, a := range arenas {
 		largest, others = max(largest, a.Bytes()), others+min(largest, a.Bytes())
+		capacity = min(capacity, a.Capacity())
 	}
-	return slab.MaxBytes + int64(slab.MaxBytes*float64(others)/float64(max(largest, 1)))
+	return capacity + int64(float64(capacity)*float64(others)/float64(max(largest, 1)))
 }

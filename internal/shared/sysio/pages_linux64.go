@@ -27,11 +27,12 @@ func PopulateAt(address uintptr, bytes int) {
 	exitsyscall()
 }
 
-// CollapseAt moves mapped memory to huge pages now, if the kernel can.
-func CollapseAt(address uintptr, bytes int) {
+// CollapseAt moves mapped memory to huge pages now, and reports whether the kernel did.
+func CollapseAt(address uintptr, bytes int) bool {
 	for range 4 { // it gives up on a page that is in use at that moment
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, uintptr(bytes), unix.MADV_COLLAPSE); errno != unix.EAGAIN {
-			return
+			return errno == 0
 		}
 	}
+	return false
 }

@@ -12,4 +12,4 @@ func Populate([]byte) {}
 func PopulateAt(uintptr, int) {}
 
 // CollapseAt does nothing.
-func CollapseAt(uintptr, int) {}
+func CollapseAt(uintptr, int) bool { return false }

@@ -21,7 +21,7 @@ func TestClasses(t *testing.T) {
 		}
 		lastNumber, lastRounded = number, rounded
 	}
-	const poorlyUsed = maxPieces*pieceBytes/chunkBytes + poolFromBytes/ownBytes
+	const poorlyUsed = sparePieces*pieceBytes/chunkBytes + poolFromBytes/ownBytes
 	if fewest := int64(maxChunks-1-lastNumber-poorlyUsed) * (chunkBytes - MaxBlockBytes); fewest < MaxBytes {
 		t.Fatalf("addresses may run out at %d bytes", fewest)
 	}

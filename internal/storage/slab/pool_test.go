@@ -67,3 +67,24 @@ func TestGroomWaitsForCalm(t *testing.T) {
 		t.Fatalf("%d bytes are resident", a.Bytes())
 	}
 }
+
+// The count of pieces stands for 100 GiB of them, which no test can afford.
+func TestALargeArenaStillTakesHugePages(t *testing.T) {
+	const size, taken = 1024, 100 << 30 / pieceBytes
+	a := New()
+	defer a.Close()
+	owner := a.Register(func(_, _ Ref) {})
+	for a.pool.inUse == 0 {
+		a.Alloc(owner, size)
+	}
+	for _, inUse := range []int{sparePieces, taken} {
+		a.pool.inUse = inUse
+		if ch := a.newChunk(a.class(size)); !ch.pooled {
+			t.Errorf("after %d pieces, a chunk is on small pages", inUse)
+		}
+	}
+	a.pool.returned = make([]Ref, taken)
+	if got := a.Capacity(); got != MaxBytes-(taken-sparePieces)*pieceBytes {
+		t.Errorf("with 100 GiB of addresses unused, it holds %d", got)
+	}
+}
