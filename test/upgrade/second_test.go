@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/runtime/upgrade"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
@@ -219,6 +222,7 @@ func readJournals(t *testing.T, paths ...string) *contents {
 		marks: map[mvcc.Mark]bool{}, commits: map[mvcc.Mark]bool{}, retired: map[mvcc.Mark]bool{},
 	}
 	for _, path := range paths {
+		testutil.NoError(t, upgrade.Journal(path, new(topology.Map), slog.New(slog.DiscardHandler)))
 		journal, _, err := wal.Open(path, wal.Replayer{Foresee: func([]byte) {}, Replay: found.add})
 		testutil.NoError(t, err)
 		testutil.NoError(t, journal.Close())

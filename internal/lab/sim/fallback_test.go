@@ -8,6 +8,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/runtime/upgrade"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -114,10 +115,11 @@ func TestASyncOrAScanEndsTheFallbackOnceTheClusterHasHadAValue(t *testing.T) {
 	})
 }
 
-// stopAsReleased leaves a journal that names no mixed prefix.
+// stopAsReleased leaves a journal that named no mixed prefix, and upgrades it.
 func (m *machine) stopAsReleased() {
 	killAtOnce(m)
 	var reader wire.Reader
+	converter := upgrade.NewBatches(m.view)
 	for i, batch := range m.disk.batches {
 		var kept []byte
 		for len(batch) > 0 {
@@ -125,6 +127,13 @@ func (m *machine) stopAsReleased() {
 			if err != nil {
 				m.w.failf("%v", err)
 			}
+			switch frame := frame.(type) {
+			case *wire.Logged:
+				converter.MendEntries(frame.Run.Entries)
+			case *wire.State:
+				converter.MendState(frame)
+			}
+			kept = append(kept, converter.End()...)
 			if _, mixed := frame.(*wire.Mixed); !mixed {
 				kept = append(kept, batch[:len(batch)-len(rest)]...)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/runtime/upgrade"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -16,10 +17,11 @@ func (m *machine) poisonJournal() {
 	m.asFirstRelease(func(e *mvcc.Entry) { e.Deps[5] = e.From - 1 })
 }
 
-// asFirstRelease takes from m's journal what the first release did not write, and changes its logged entries.
+// asFirstRelease takes from m's journal what the first release did not write, changes its logged entries, and upgrades it.
 func (m *machine) asFirstRelease(change func(*mvcc.Entry)) {
 	var reader wire.Reader
 	var writer wire.Writer
+	converter := upgrade.NewBatches(m.view)
 	for i, batch := range m.disk.batches {
 		for len(batch) > 0 {
 			shard, frame, rest, err := reader.Next(batch)
@@ -34,10 +36,12 @@ func (m *machine) asFirstRelease(change func(*mvcc.Entry)) {
 				for _, e := range frame.Run.Entries {
 					change(e)
 				}
+				converter.MendEntries(frame.Run.Entries)
 			case *wire.State:
 				for i := range frame.Records {
 					frame.Records[i].History = nil
 				}
+				converter.MendState(frame)
 			}
 			writer.Put(shard, frame)
 		}

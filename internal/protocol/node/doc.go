@@ -29,7 +29,7 @@
 //	scopes                    scopes
 //	mixed prefixes            mixed
 //	time and load             tick, pings, spacing, copyrate, repairshare, steps
-//	memory and disk           memory, limit, peak, reclaim, disk, journal, keep, resume, syncs, upgrade
+//	memory and disk           memory, limit, peak, reclaim, disk, journal, keep, resume, syncs
 //	recovery                  era, roll, witness, quorum, retired, judge
 //	reports                   status, lag, pingtimes, copyprogress
 //	timeouts and limits       tunables

@@ -25,7 +25,6 @@ type Node struct {
 
 	reader    wire.Reader
 	intake    intake
-	upgrade   upgrade
 	finisher  finisher
 	gathering gathering
 	localReads

@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"math"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-)
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // Gap is a stretch of history that a replica took in compacted form. A view that passes a
 // non-zero entry of Low must also cover that region's entry of Ends. The regions' parts are
@@ -76,28 +72,13 @@ func (g *Gap) EndFor(v *stamp.Vector) (end stamp.Vector) {
 	return end
 }
 
-// endsFollow begins no vector. Released journals have one vector in its place, which ends every part.
-const endsFollow = 1 << stamp.MaxRegions
-
 func (c *codec) gap(g *Gap) {
 	c.vector(&g.Low)
-	if !c.reading && g.Ends == [stamp.MaxRegions]stamp.Vector{} {
-		c.vector(&g.Ends[0])
-		return
+	ends := g.Ends != [stamp.MaxRegions]stamp.Vector{}
+	if c.flags(&ends); !ends && c.reading {
+		clear(g.Ends[:])
 	}
-	at := c.at
-	if c.number(endsFollow, math.MaxUint64) == endsFollow {
-		for r := range g.Ends {
-			c.vector(&g.Ends[r])
-		}
-		return
-	}
-	var high stamp.Vector
-	c.at = at
-	c.vector(&high)
-	for r, low := range &g.Low {
-		if g.Ends[r] = high; low == 0 {
-			g.Ends[r] = stamp.Vector{}
-		}
+	for r := 0; ends && r < len(g.Ends); r++ {
+		c.vector(&g.Ends[r])
 	}
 }

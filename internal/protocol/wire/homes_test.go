@@ -1,9 +1,7 @@
 package wire
 
 import (
-	"encoding/hex"
 	"encoding/json"
-	"reflect"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -25,19 +23,5 @@ func TestATableKeepsItsHomes(t *testing.T) {
 	got, _ := json.Marshal(m.(*Scopes).Table)
 	if want, _ := json.Marshal(table); string(got) != string(want) {
 		t.Errorf("got %s, want %s", got, want)
-	}
-}
-
-func TestTheHomesInAJournalOf2ca5181aOpen(t *testing.T) {
-	frame, _ := hex.DecodeString("1b000046000000000000000000000e030113010865753a636172743a06020003000000000000010365753a0008" +
-		"0000000000000000000000000000000000000000000000000000000000000000")
-	_, m, _, err := new(Reader).Next(frame)
-	if err != nil {
-		t.Fatal(err)
-	}
-	rule := topology.Home{Set: 6, Prefix: "eu:cart:", Region: 2, Waits: topology.Waits{Since: [stamp.MaxRegions]uint64{1: 3}}}
-	want := topology.Homes{Epoch: 3, List: []topology.Home{rule}, Resumed: stamp.Vector{9}}
-	if got := m.(*Scopes).Table; !reflect.DeepEqual(got.Homes, want) || got.Losses[0].At != 5 {
-		t.Errorf("got %+v", got)
 	}
 }

@@ -189,7 +189,7 @@ func parse(tb testing.TB, segment []byte) (batches []string, end ending) {
 // sample returns the bytes of a segment, the same on every run.
 func sample(batches []string) []byte {
 	at := position{Chain: 7}
-	b := seal(segmentMagic, segmentHeader{ID: 7, Number: 1, Start: at})
+	b := seal(segmentMagic, format, segmentHeader{ID: 7, Number: 1, Start: at})
 	for _, batch := range batches {
 		at = at.after([]byte(batch))
 		b = appendFrame(b, []byte(batch), at.Chain)

@@ -47,23 +47,24 @@ func removeBefore(dir string, mark uint64) (freed int64, err error) {
 	return freed, err
 }
 
-// readEnvelope unseals the start of a file. An empty file counts as missing.
-func readEnvelope(path, magic string, body any) error {
+// readEnvelope unseals the start of a file, and returns its format. An empty file counts as missing.
+func readEnvelope(path, magic string, body any) (uint32, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	b, err := io.ReadAll(io.LimitReader(f, maxEnvelopeBytes))
 	if err := errors.Join(err, f.Close()); err != nil {
-		return err
+		return 0, err
 	}
 	if len(b) == 0 {
-		return fs.ErrNotExist
+		return 0, fs.ErrNotExist
 	}
-	if _, err := unseal(b, magic, body); err != nil {
-		return fmt.Errorf("%s: %w", filepath.Base(path), err)
+	_, found, err := unseal(b, magic, body)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", filepath.Base(path), err)
 	}
-	return nil
+	return found, nil
 }
 
 // copyPast returns a durable copier of files. It leaves a hole for the bytes before

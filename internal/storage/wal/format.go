@@ -61,9 +61,10 @@ type segmentHeader struct {
 
 // manifest says what the segments should hold.
 type manifest struct {
-	ID    uint64 // random
-	_     uint64 // unused
-	First uint64 // earlier segments are dropped
+	ID uint64 // random
+	// Former is set from a conversion until the next Open. It is the chain at which the journal had ended.
+	Former uint64
+	First  uint64 // earlier segments are dropped
 	// Last is the newest segment known to be on the disk, and Synced a number
 	// of batches known to be. The truth may be ahead of both.
 	Last, Synced uint64
@@ -84,7 +85,7 @@ func segmentNumber(name string) (number uint64, ok bool) {
 }
 
 // seal wraps a struct of fixed size in an envelope.
-func seal(magic string, body any) []byte {
+func seal(magic string, format uint32, body any) []byte {
 	b := order.AppendUint32([]byte(magic), format)
 	b = order.AppendUint32(b, uint32(binary.Size(body)))
 	b, err := binary.Append(b, order, body)
@@ -96,23 +97,23 @@ func seal(magic string, body any) []byte {
 
 var errBadEnvelope = errors.New("its header is damaged")
 
-// unseal reads the envelope that b starts with, and returns its size.
-func unseal(b []byte, magic string, body any) (size int, err error) {
+// unseal reads the envelope that b starts with, and returns its size and format.
+func unseal(b []byte, magic string, body any) (size int, found uint32, err error) {
 	if len(b) < envelopeHeadBytes || string(b[:len(magic)]) != magic {
-		return 0, errBadEnvelope
+		return 0, 0, errBadEnvelope
 	}
 	found, length := order.Uint32(b[8:]), order.Uint32(b[12:])
 	end := envelopeHeadBytes + int(min(length, maxEnvelopeBytes))
 	if end+sumBytes > len(b) || order.Uint64(b[end:]) != xxhash.Sum64(b[:end]) {
-		return 0, errBadEnvelope
+		return 0, 0, errBadEnvelope
 	}
 	if found > format {
-		return 0, fmt.Errorf("%w, in format %d; this one reads up to format %d", ErrLaterFormat, found, format)
+		return 0, 0, fmt.Errorf("%w, in format %d; this one reads up to format %d", ErrLaterFormat, found, format)
 	}
 	if n, err := binary.Decode(b[envelopeHeadBytes:end], order, body); err != nil || n != int(length) {
-		return 0, errBadEnvelope
+		return 0, 0, errBadEnvelope
 	}
-	return end + sumBytes, nil
+	return end + sumBytes, found, nil
 }
 
 // lengthCheck is one-to-one, and not zero for zero. Without it, a damaged

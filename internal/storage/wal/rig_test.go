@@ -21,7 +21,7 @@ type rig struct {
 }
 
 func newRig(tb testing.TB) *rig {
-	r := &rig{TB: tb, machine: machine{releaseDir: tb.TempDir(), boot: 1}, journal: filepath.Join(tb.TempDir(), "node", "journal")}
+	r := &rig{TB: tb, machine: machine{boot: 1}, journal: filepath.Join(tb.TempDir(), "node", "journal")}
 	r.expect(Recovery{Empty: true}, 0)
 	tb.Cleanup(r.kill)
 	return r

@@ -26,6 +26,8 @@ type segmentReader struct {
 	size  int64
 	good  int64 // bytes that have been found sound
 	batch []byte
+	// format is the header's.
+	format uint32
 }
 
 func newSegmentReader(in io.Reader, size int64) *segmentReader {
@@ -38,9 +40,9 @@ func (r *segmentReader) header() (h segmentHeader, end ending, err error) {
 	if err != nil {
 		return h, damaged, err
 	}
-	n, err := unseal(b, segmentMagic, &h)
+	n, found, err := unseal(b, segmentMagic, &h)
 	switch {
-	case errors.Is(err, errBadEnvelope) && len(b) < len(seal(segmentMagic, h)):
+	case errors.Is(err, errBadEnvelope) && len(b) < len(seal(segmentMagic, format, h)):
 		return h, torn, nil
 	case errors.Is(err, errBadEnvelope):
 		end, err = r.tornIfZeros()
@@ -48,7 +50,7 @@ func (r *segmentReader) header() (h segmentHeader, end ending, err error) {
 	case err != nil:
 		return h, damaged, err
 	}
-	r.good = int64(n)
+	r.good, r.format = int64(n), found
 	_, err = r.in.Discard(n)
 	return h, intact, err
 }

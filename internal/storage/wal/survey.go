@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 // survey is what reading a directory finds. Making one changes nothing.
 type survey struct {
 	dir         string
+	format      uint32
 	manifest    manifest
 	manifestErr error // if set, manifest holds only what the segments imply
 
@@ -36,7 +38,7 @@ type survey struct {
 // format is refused before anything is replayed.
 func newSurvey(dir string) (*survey, error) {
 	s := &survey{dir: dir, found: map[uint64]uint64{}}
-	s.manifestErr = readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &s.manifest)
+	s.format, s.manifestErr = readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &s.manifest)
 	if fatal(s.manifestErr) {
 		return nil, s.manifestErr
 	}
@@ -49,15 +51,17 @@ func newSurvey(dir string) (*survey, error) {
 	}
 	for i, n := range numbers {
 		var h segmentHeader
-		if err := readEnvelope(s.path(n), segmentMagic, &h); fatal(err) {
+		found, err := readEnvelope(s.path(n), segmentMagic, &h)
+		if fatal(err) {
 			return nil, err
 		}
+		s.format = cmp.Or(s.format, found)
 		if i == 0 && s.manifestErr != nil {
 			s.manifest = manifest{ID: h.ID, First: n}
 		}
 	}
 	s.segments = slices.DeleteFunc(numbers, func(n uint64) bool { return n < s.manifest.First })
-	s.end.Chain = s.manifest.ID
+	s.format, s.end.Chain = cmp.Or(s.format, format), s.manifest.ID
 	return s, nil
 }
 
@@ -130,7 +134,7 @@ func (s *survey) replaySegment(number uint64, replay func([]byte) error) (err er
 	case end != intact:
 		s.stop(end, "%s has no readable header", name)
 		return nil
-	case h.ID != s.manifest.ID || h.Number != number:
+	case h.ID != s.manifest.ID || h.Number != number || outdated(r.format) != outdated(s.format):
 		s.stop(damaged, "%s does not belong to this journal", name)
 		return nil
 	case s.sound > 0 && h.Start.Batches > s.end.Batches:

@@ -58,8 +58,6 @@ const (
 type machine struct {
 	boot     uint64
 	bootedAt time.Time
-	// releaseDir is where the first release kept files in shared memory.
-	releaseDir string
 	// renewEvery, unless zero, is how often a running journal makes a new witness.
 	renewEvery time.Duration
 }
@@ -67,7 +65,7 @@ type machine struct {
 func thisMachine() (machine, error) {
 	id, idErr := boot.ID()
 	up, err := boot.Clock()
-	return machine{boot: id, bootedAt: time.Now().Add(-up), releaseDir: releaseDir(), renewEvery: renewEvery}, errors.Join(idErr, err)
+	return machine{boot: id, bootedAt: time.Now().Add(-up), renewEvery: renewEvery}, errors.Join(idErr, err)
 }
 
 // testimony is what a witness says. One that cannot be believed says noChain.
@@ -200,6 +198,11 @@ func (m machine) draftWitness(dir string, t testimony) (w witness, err error) {
 	}
 	if err := binary.Write(f, binary.NativeEndian, words); err != nil {
 		return nil, err
+	}
+	if t.copiedAt != noChain { // the file that it replaces may be the only other sign of a copy
+		if err := f.Sync(); err != nil {
+			return nil, err
+		}
 	}
 	return unix.Mmap(int(f.Fd()), 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

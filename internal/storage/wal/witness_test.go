@@ -16,11 +16,8 @@ func TestTheProofIsAllInTheDirectory(t *testing.T) {
 	r.addBatch(strings.Repeat("large", tailBytes))
 	r.add(5)
 	r.kill()
-	if left := r.read(r.releaseDir); len(left) != 0 {
-		t.Errorf("%d files are in shared memory", len(left))
-	}
 	r.must(os.Rename(r.journal, r.journal+"-moved"))
-	r.journal, r.releaseDir = r.journal+"-moved", t.TempDir()
+	r.journal += "-moved"
 	r.expect(whole, 11)
 }
 

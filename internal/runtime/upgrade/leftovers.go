@@ -1,6 +1,7 @@
-package wal
+package upgrade
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,11 +9,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
+	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 )
 
 // The first release kept a journal's witness in shared memory, and with it a ring of
@@ -20,8 +19,12 @@ import (
 // the machine restarts. Each file is some 8-byte words, a ring's data, and the path
 // of the journal's directory.
 const (
-	releaseWitnessBoot  = 2 // the words before it are those of today's witness
-	releaseWitnessBytes = 5 * wordBytes
+	wordBytes = 8
+
+	witnessAppended = 0
+	witnessSynced   = 1
+	witnessBoot     = 2
+	witnessBytes    = 5 * wordBytes
 
 	ringTail    = 0 // the segment has its bytes before this offset
 	ringHead    = 1 // and the ring those from there to this one
@@ -31,7 +34,9 @@ const (
 	ringBytes   = 2 << 20
 )
 
-func releaseDir() string {
+func word(b []byte, i int) uint64 { return binary.NativeEndian.Uint64(b[i*wordBytes:]) }
+
+func sharedMemoryDir() string {
 	parent := "/dev/shm"
 	if runtime.GOOS == "darwin" {
 		parent = os.TempDir()
@@ -41,51 +46,41 @@ func releaseDir() string {
 
 // leftovers is what the first release left in shared memory for one journal.
 type leftovers struct {
-	testimony testimony
+	// shared is where to look, and dir is the journal's absolute path.
+	shared, dir string
 	// paths are the files that belong to this directory, and not to one that it was
 	// copied from.
 	paths []string
 }
 
-// adoptLeftovers finishes the segments in dir from their rings.
-func (m machine) adoptLeftovers(dir string) (l leftovers, err error) {
-	var found manifest
-	if err := readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &found); fatal(err) {
-		return l, err
-	}
-	name := fmt.Sprintf("id-%016x", found.ID)
-	b, err := l.read(filepath.Join(m.releaseDir, name), releaseWitnessBytes, dir)
+// Recall finishes the journal's segments from their rings.
+//
+// A journal that the release left open before the machine started may have lost power. That must not
+// pass for a kill in a container, which has no proof either, so it is trusted as little as a copy.
+func (l *leftovers) Recall(old wal.Former) (wal.Hearsay, error) {
+	said, name := wal.Hearsay{Copied: old.Abandoned}, fmt.Sprintf("id-%016x", old.ID)
+	b, err := l.read(filepath.Join(l.shared, name), witnessBytes)
 	if err != nil {
-		return l, err
+		return said, err
 	}
-	if b != nil && word(b, releaseWitnessBoot) == m.boot {
-		l.testimony = testimony{appended: word(b, appendedWord), synced: word(b, syncedWord)}
+	if b != nil && word(b, witnessBoot) == old.Boot {
+		said.Appended, said.Synced = word(b, witnessAppended), word(b, witnessSynced)
 	}
-	l.testimony.foreign = !found.Clean && !found.AlwaysSynced && m.outlivedRelease(dir)
-	ringDir := filepath.Join(m.releaseDir, "rings")
+	ringDir := filepath.Join(l.shared, "rings")
 	rings, err := os.ReadDir(ringDir)
 	if absent(err) {
-		return l, nil
+		return said, nil
 	}
 	for _, e := range rings {
 		if err != nil || !strings.HasPrefix(e.Name(), name+"-") {
 			continue
 		}
-		b, err = l.read(filepath.Join(ringDir, e.Name()), ringStart+ringBytes, dir)
-		if b != nil && word(b, ringBoot) == m.boot {
-			err = finishSegment(dir, b)
+		b, err = l.read(filepath.Join(ringDir, e.Name()), ringStart+ringBytes)
+		if b != nil && word(b, ringBoot) == old.Boot {
+			err = finishSegment(old.Segment(word(b, ringSegment)), b)
 		}
 	}
-	return l, err
-}
-
-// outlivedRelease reports whether the first release last had dir before the machine started.
-// A journal that it left open then may have lost power. That must not pass for a kill in
-// a container, which has no proof either, so it is trusted as little as a copy.
-func (m machine) outlivedRelease(dir string) bool {
-	var stat unix.Stat_t
-	return absent(unix.Stat(filepath.Join(dir, witnessName), &stat)) &&
-		unix.Stat(filepath.Join(dir, manifestName), &stat) == nil && time.Unix(stat.Ctim.Unix()).Before(m.bootedAt)
+	return said, err
 }
 
 // absent also counts what another user has put in shared memory under our name.
@@ -94,7 +89,7 @@ func absent(err error) bool {
 }
 
 // read returns the first size bytes of a file, or nil if it has fewer.
-func (l *leftovers) read(path string, size int, dir string) ([]byte, error) {
+func (l *leftovers) read(path string, size int) ([]byte, error) {
 	b, err := os.ReadFile(path)
 	if absent(err) {
 		return nil, nil
@@ -102,16 +97,16 @@ func (l *leftovers) read(path string, size int, dir string) ([]byte, error) {
 	if err != nil || len(b) < size {
 		return nil, err
 	}
-	if string(b[size:]) == dir {
+	if string(b[size:]) == l.dir {
 		l.paths = append(l.paths, path)
 	}
 	return b[:size], nil
 }
 
 // finishSegment appends what a ring holds, unless its segment is not as the writer
-// left it. The survey then finds that short, and the journal not Whole.
-func finishSegment(dir string, ring []byte) (err error) {
-	f, err := os.OpenFile(filepath.Join(dir, segmentName(word(ring, ringSegment))), os.O_WRONLY, 0)
+// left it. The journal is then found short, and not Whole.
+func finishSegment(path string, ring []byte) (err error) {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

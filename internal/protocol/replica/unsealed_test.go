@@ -18,8 +18,9 @@ func TestAReleasedSealKeepsAllThatItShowed(t *testing.T) {
 	fare.Own([]byte("fare"), []byte("455"))
 	marks := wire.Marks{gone: {Epoch: firstEpoch, Watermark: last}}
 	for _, m := range []wire.Message{
-		&wire.Meta{Marks: marks, Horizon: stamp.Vector{start - ms, start - ms}, Sealed: 1 << gone},
+		&wire.Meta{Marks: marks, Horizon: stamp.Vector{start - ms, start - ms}},
 		&wire.State{Entries: []*mvcc.Entry{fare}},
+		&wire.Unsealed{Regions: 1 << gone},
 		&wire.Meta{Marks: marks, Horizon: stamp.Vector{start - ms}},
 	} {
 		if err := s.replaying.Replay(m); err != nil {
