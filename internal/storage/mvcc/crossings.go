@@ -325,14 +325,14 @@ func (s *Store) allOf(hash uint64, key []byte, top *Entry) (held []*Entry) {
 	if settled, found := s.settled.Get(hash, key); found {
 		held = append(held, &Entry{Record: settled})
 	}
-	for _, list := range s.chains.of(hash, key).lists() {
+	for _, list := range s.chainOf(hash, key).lists() {
 		for _, l := range list.links {
 			if bytes.Equal(l.entry.Key, key) {
 				held = append(held, l.entry)
 			}
 		}
 	}
-	if top != nil && !slices.Contains(held, top) {
+	if top != nil && !slices.ContainsFunc(held, top.same) {
 		held = append(held, top.Detached())
 	}
 	return held
@@ -413,7 +413,7 @@ func (s *Store) hasOnlyResults(e *Entry) bool {
 	if settled, found := s.settled.Get(e.Hash, e.Key); s.hasSpilled() || found && !Decided(&settled) {
 		return false
 	}
-	lists := s.chains.of(e.Hash, e.Key).lists()
+	lists := s.chainOf(e.Hash, e.Key).lists()
 	for i, more := 0, true; more; i++ {
 		more = false
 		for j := range lists {

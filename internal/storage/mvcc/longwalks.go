@@ -7,6 +7,9 @@ func (s *Store) LongestWalk() (longest int) {
 	for r := range s.due {
 		for _, part := range s.due[r].parts() {
 			for _, item := range part[max(len(part)-sample, 0):] {
+				if item.entry == nil {
+					continue
+				}
 				if lane := item.entry.lane(); lane.kind == retimingLane || lane.kind == fillLane {
 					lists := s.chains.of(item.hash, item.entry.Key).lists()
 					if i := indexOf(lists, lane); i >= 0 {

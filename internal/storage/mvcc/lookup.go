@@ -29,8 +29,10 @@ var Everything = func() (v View) {
 }()
 
 // shows reports whether the view admits e's dependencies.
-func (v *View) shows(e *Entry) bool {
-	return v.At.Covers(&e.Deps) || v.Fresh && e.Homebound && e.Origin == v.Region
+func (v *View) shows(e *Entry) bool { return v.covers(&e.Deps, e.Origin, e.Homebound) }
+
+func (v *View) covers(deps *stamp.Vector, origin stamp.Region, homebound bool) bool {
+	return v.At.Covers(deps) || v.Fresh && homebound && origin == v.Region
 }
 
 // admits reports whether it admits e itself too.
@@ -41,7 +43,12 @@ func (c *chain) find(key []byte, settled *Record, view *View) (Record, *Entry) {
 	if c == nil {
 		return *settled, nil
 	}
-	shown, e := settled, c.best(key, view, settled)
+	return c.judge(key, c.best(key, view, settled), settled, view)
+}
+
+// judge returns what the view shows, given its best entry, or nil for the settled record.
+func (c *chain) judge(key []byte, e *Entry, settled *Record, view *View) (Record, *Entry) {
+	shown := settled
 	if e != nil {
 		shown = &e.Record
 	}

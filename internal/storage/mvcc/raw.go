@@ -206,9 +206,11 @@ func (r Raw) Bytes() int64 { return int64(entryBytes + len(r) - r.keyAt()) }
 func (r Raw) Decode(e *Entry) { r.decode(e, keyspace.Hash(r.Key())) }
 
 // Entry is Decode into a new Entry.
-func (r Raw) Entry() *Entry {
+func (r Raw) Entry() *Entry { return r.entry(keyspace.Hash(r.Key())) }
+
+func (r Raw) entry(hash uint64) *Entry {
 	e := new(Entry)
-	r.Decode(e)
+	r.decode(e, hash)
 	return e
 }
 

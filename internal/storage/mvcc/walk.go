@@ -7,12 +7,14 @@ import "slices"
 // out, so a Walk and then a Scan together miss nothing. The zero Walk has ended.
 type Walk struct {
 	store *Store
-	left  []*Entry
+	left  []queued
+	// diversions is the store's when the walk began. A plain entry has no room to note its own.
+	diversions uint64
 }
 
-// Walk begins a Walk. It copies one pointer for each unsettled entry.
+// Walk begins a Walk. It copies a few words for each unsettled entry.
 func (s *Store) Walk() Walk {
-	return Walk{store: s, left: slices.AppendSeq(make([]*Entry, 0, s.unsettled), s.Unsettled())}
+	return Walk{store: s, diversions: s.diversions, left: slices.AppendSeq(make([]queued, 0, s.unsettled), s.queued())}
 }
 
 // Done reports whether every entry has had its turn.
@@ -23,10 +25,10 @@ func (w *Walk) Step(visit func(*Entry)) {
 	const maxEntries, maxBytes = 32, 256 << 10
 	var bytes int64
 	for n := 0; n < maxEntries && bytes < maxBytes && !w.Done(); n++ {
-		e := w.left[0]
-		w.left[0] = nil
+		e, plain := w.store.entryOf(w.left[0]), w.left[0].entry == nil
+		w.left[0] = queued{}
 		w.left = w.left[1:]
-		if e.is(diverted) || w.store.Has(e) {
+		if e.is(diverted) || w.store.Has(e) || plain && w.store.diversions != w.diversions && w.store.LacksEntry(e) {
 			bytes += e.Bytes()
 			visit(e)
 		}
