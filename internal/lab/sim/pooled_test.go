@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+func poolsAtOnce(p *plan) { p.tuning.CrowdedWrites = 1 }
+
+// writeTogether has each session set the first key at one moment, each with a higher ID than the last.
+func (w *world) writeTogether(m *machine, sessions ...session) (calls []*call) {
+	open := len(sessions)
+	for i, s := range sessions {
+		c := w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(stamp.Time(i) + 10*ms)}, 0, m, s, nil)
+		c.then = func(*call) { open-- }
+		w.send(c, 0)
+		calls = append(calls, c)
+	}
+	if !w.runUntil(w.now+second, func() bool { return open == 0 }) {
+		w.failf("%d writes were never answered", open)
+	}
+	for _, c := range calls {
+		w.expect(nil, c)
+	}
+	return calls
+}
+
+func (w *world) expectPooled(m *machine, want uint64) {
+	if got := m.node.Status().Counters.Pooled; got != want {
+		w.failf("%v has pooled %d writes, not %d", m, got, want)
+	}
+}
+
+func TestPoolsLogOneEntryForACrowdOfWriters(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		const writers = 100
+		m := w.machines[0]
+		calls := w.writeTogether(m, slices.Repeat([]session{newSession()}, writers)...)
+		if pooled := m.node.Status().Counters.Pooled; pooled < writers-uint64(w.tuning.CrowdedWrites)-2 {
+			w.failf("only %d of %d writes were pooled", pooled, writers)
+		}
+		highest := w.lastWrite()
+		for _, c := range calls[w.tuning.CrowdedWrites+1:] {
+			w.shows(w.get(pick(w.dice, w.machines...), 0, c.session), highest)
+		}
+	})
+}
+
+func TestPoolsLeaveAloneAWriterWhoWaitsForEachReply(t *testing.T) {
+	direct(t, Chaos, []int{3}, func(p *plan) { p.lan = 100 }, func(w *world) {
+		w.runFor(second)
+		m, s, left := w.machines[0], newSession(), 100
+		var next func(*call)
+		next = func(c *call) {
+			if c != nil {
+				w.expect(nil, c)
+				if s = c.session; w.now-c.start > ms {
+					w.failf("%v took %v", c, (w.now - c.start).Duration())
+				}
+			}
+			if left--; left > 0 {
+				c = w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 0, m, s, nil)
+				c.then = next
+				w.send(c, 0)
+			}
+		}
+		next(nil)
+		w.runFor(second)
+		w.expectPooled(m, 0)
+	})
+}
+
+// The winner depends on a write of the second region, which is slow to reach the third. The
+// third has the winner long before it can show it, and must not show the loser's session an older value.
+func TestPoolsGiveTheirWritersTheWinnersDependencies(t *testing.T) {
+	slowToThird := func(p *plan) { poolsAtOnce(p); p.wan[1][2], p.wan[2][1] = 450*ms, 450*ms }
+	direct(t, Chaos, []int{3, 3, 3}, slowToThird, func(w *world) {
+		home, third := w.regions[0][0], w.regions[2][0]
+		w.runFor(2 * second)
+		w.set(home, 0, newSession())
+		w.runFor(2 * second)
+		w.set(w.regions[1][0], 1, newSession())
+		cause := w.lastWrite()
+		w.runFor(80 * ms)
+		informed := w.get(home, 1, newSession())
+		w.shows(informed, cause)
+		loser := w.writeTogether(home, newSession(), informed.session)[0]
+		w.expectPooled(home, 1)
+		winner := w.lastWrite()
+		w.runFor(120 * ms)
+		if read := w.get(third, 0, loser.session); !errors.Is(read.op.Err, gateway.ErrTryAgain) {
+			w.shows(read, winner)
+		}
+		w.runFor(second)
+		w.shows(w.get(third, 0, loser.session), winner)
+	})
+}
+
+// The loser's session has a past that the winner's lacks. What it writes next must still follow both.
+func TestPoolsKeepALosersOwnPast(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { poolsAtOnce(p); p.shards = 2 }, func(w *world) {
+		w.runFor(second)
+		m := w.machines[0]
+		before := w.set(m, 1, newSession())
+		earlier := w.lastWrite()
+		loser := w.writeTogether(m, before, newSession())[0]
+		w.expectPooled(m, 1)
+		winner := w.lastWrite()
+		w.set(w.machines[1], 2, loser.session)
+		later := w.lastWrite()
+		w.runFor(second)
+		far := w.get(w.regions[1][0], 2, newSession())
+		w.shows(far, later)
+		w.shows(w.ask(&call{m: w.regions[1][1], keys: []int{0, 1}, session: far.session}), winner, earlier)
+	})
+}
+
+func TestPoolsAcknowledgeNothingThatTheirCoordinatorAloneHas(t *testing.T) {
+	direct(t, Chaos, []int{3}, poolsAtOnce, func(w *world) {
+		w.runFor(second)
+		m := w.machines[0]
+		defer w.cutBetween(w.machines[:1], w.machines[1:])()
+		loser := w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 0, m, newSession(), nil)
+		w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(ms)}, 0, m, newSession(), nil), 0)
+		w.expect(gateway.ErrTryAgain, w.ask(loser))
+		w.expectPooled(m, 1)
+	})
+}
