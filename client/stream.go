@@ -12,6 +12,7 @@ import (
 )
 
 // ErrLateCall ends a stream whose session has moved on in a way that its receiver cannot learn of.
+// It also refuses a write that comes between a response's token and its leaving; see Session.Answered.
 var ErrLateCall = errors.New("waypoint: the session moved on after its stream had begun, and the receiver cannot be told")
 
 var (

@@ -2,37 +2,86 @@ package wpgrpc
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/waypoint-cache/waypoint/client"
 )
 
-// opensLate reports whether a call has one request, which its caller may send after further cache
-// calls. A generated stub sends it at once, and marks its calls as static.
-func opensLate(desc *grpc.StreamDesc, opts []grpc.CallOption) bool {
-	return !desc.ClientStreams && !slices.ContainsFunc(opts, func(opt grpc.CallOption) bool {
+var errBegunAgain = errors.New("waypoint: the call begins again with a later token")
+
+// isExpectedToBegin reports whether interceptors that retry rely on hearing from NewStream that a call
+// failed. They do for generated stubs, which mark their calls as static, and when there is no connection.
+func isExpectedToBegin(conn *grpc.ClientConn, opts []grpc.CallOption) bool {
+	return conn.GetState() != connectivity.Ready || slices.ContainsFunc(opts, func(opt grpc.CallOption) bool {
 		_, static := opt.(grpc.StaticMethodCallOption)
 		return static
 	})
 }
 
-// lateStream begins its call with the request, so that the token covers all that came before that.
-// A mark would do too, but would cost the callee a sync. It is for a caller that waits for a reply first.
+// lateStream is a call with one request. It begins with that request, so that the token covers all that came
+// before. A mark would do too, but would cost the callee a sync. It is for a caller that waits for a reply first.
 type lateStream struct {
-	ctx    context.Context
-	open   func(withMark bool) (grpc.ClientStream, error)
+	ctx     context.Context
+	session *client.Session
+	open    func(ctx context.Context, withMark bool, opts []grpc.CallOption) (grpc.ClientStream, error)
+	opts    []grpc.CallOption
+	early   *earlyCall // nil unless beginEarly made one
+
 	once   sync.Once
 	stream grpc.ClientStream
 	err    error
 	isOpen atomic.Bool
 }
 
+// earlyCall began ahead of its request. It serves if the session has not moved by then.
+type earlyCall struct {
+	stream grpc.ClientStream
+	token  string
+	cancel context.CancelCauseFunc
+}
+
+func (s *lateStream) beginEarly() (err error) {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	opts := slices.Clone(s.opts)
+	for i, opt := range opts {
+		if finish, ok := opt.(grpc.OnFinishCallOption); ok {
+			opts[i] = grpc.OnFinish(func(err error) {
+				if !errors.Is(context.Cause(ctx), errBegunAgain) {
+					finish.OnFinish(err)
+				}
+			})
+		}
+	}
+	s.early = &earlyCall{token: s.session.Export(), cancel: cancel}
+	s.early.stream, err = s.open(ctx, false, opts)
+	return err
+}
+
+// abandon returns once gRPC has done with the call's options.
+func (c *earlyCall) abandon() {
+	c.cancel(errBegunAgain)
+	for err := error(nil); err == nil; {
+		err = c.stream.RecvMsg(new(any))
+	}
+}
+
 func (s *lateStream) begin(withMark bool) error {
 	s.once.Do(func() {
-		s.stream, s.err = s.open(withMark)
+		if s.early != nil && !withMark && s.early.token == s.session.Export() {
+			s.stream = s.early.stream
+		} else {
+			if s.early != nil {
+				s.early.abandon()
+			}
+			s.stream, s.err = s.open(s.ctx, withMark, s.opts)
+		}
 		s.isOpen.Store(s.err == nil)
 	})
 	return s.err

@@ -25,6 +25,18 @@ func telling(t *testing.T, dialOpts ...grpc.DialOption) (*grpc.ClientConn, <-cha
 	}), append(dialOpts, wpgrpc.DialOptions()...)), tokens
 }
 
+// serving connects to a server that gives the token which each request came with.
+func serving(t *testing.T, dialOpts ...grpc.DialOption) (*grpc.ClientConn, <-chan string) {
+	tokens := make(chan string, 2)
+	return dial(t, endless(func(stream grpc.ServerStream) error {
+		if err := stream.RecvMsg(&pb.StreamingOutputCallRequest{}); err != nil {
+			return err
+		}
+		tokens <- exported(stream.Context())
+		return status.Error(codes.NotFound, "no fare")
+	}), append(dialOpts, wpgrpc.DialOptions()...)), tokens
+}
+
 func openByHand(ctx context.Context, conn *grpc.ClientConn) grpc.ClientStream {
 	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
 		conn.Connect()
@@ -81,18 +93,18 @@ func TestAStreamWithNoConnectionBeginsAtOnce(t *testing.T) {
 	}
 }
 
-// This shows a bug that is still open.
 func TestAConnectionsFirstRequestComesWithAWriteFromAfterItsStreamWasMade(t *testing.T) {
-	conn, tokens := telling(t)
+	conn, tokens := serving(t)
 	ctx := sessiontest.Begin(t)
 	stream := testutil.Must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.TestService_StreamingOutputCall_FullMethodName))
 	sessiontest.Write(ctx, t, 1)
 	sent := exported(ctx)
 	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), nil)
-	testutil.ExpectFailure(t, <-tokens != sent, "a call with no connection begins at once")
+	if got := <-tokens; got != sent {
+		t.Errorf("got the token %s, want %s", got, sent)
+	}
 }
 
-// This shows a bug that is still open.
 func TestAStubsRequestComesWithAWriteOfAnInterceptor(t *testing.T) {
 	var sent string
 	writes := func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -101,8 +113,23 @@ func TestAStubsRequestComesWithAWriteOfAnInterceptor(t *testing.T) {
 		sent = exported(ctx)
 		return stream, err
 	}
-	conn, tokens := telling(t, grpc.WithChainStreamInterceptor(writes))
+	conn, tokens := serving(t, grpc.WithChainStreamInterceptor(writes))
 	_, err := pb.NewTestServiceClient(conn).StreamingOutputCall(sessiontest.Begin(t), &pb.StreamingOutputCallRequest{})
 	want(t, err, nil)
-	testutil.ExpectFailure(t, <-tokens != sent, "a stub's call begins at once")
+	if got := <-tokens; got != sent {
+		t.Errorf("got the token %s, want %s", got, sent)
+	}
+}
+
+func TestACallThatBeginsAgainFinishesOnce(t *testing.T) {
+	conn, _ := serving(t)
+	ctx, outcomes := sessiontest.Begin(t), make(chan error, 2)
+	stream := testutil.Must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, pb.TestService_StreamingOutputCall_FullMethodName,
+		grpc.StaticMethod(), grpc.OnFinish(func(err error) { outcomes <- err })))
+	sessiontest.Write(ctx, t, 1)
+	want(t, stream.SendMsg(&pb.StreamingOutputCallRequest{}), nil)
+	err := stream.RecvMsg(&pb.Empty{})
+	if first := <-outcomes; status.Code(err) != codes.NotFound || status.Code(first) != codes.NotFound || len(outcomes) > 0 {
+		t.Errorf("it ended with %v, finished with %v, and %d more times", err, first, len(outcomes))
+	}
 }

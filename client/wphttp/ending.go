@@ -7,15 +7,24 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+
+	"github.com/waypoint-cache/waypoint/client"
 )
 
 // end is called as the handler returns. It aborts a stream that cannot be covered.
 func (r *reply) end() {
 	r.unanswered = !r.released() && r.header == nil
 	r.leftToEcho = r.unanswered && isInsideEcho(r.w)
+	fixedNow := !r.released() && !r.unanswered
 	r.release(atEnd)
 	ctx, err := r.request.Context(), r.cover()
-	if err == nil || ctx.Value(http.ServerContextKey) == nil { // with no server, a test records the response
+	if ctx.Value(http.ServerContextKey) == nil { // a test records the response
+		return
+	}
+	if (fixedNow || r.leftToEcho) && !client.InRequest(ctx) { // an outer layer's token is yet to come
+		r.session.Answered(ctx, r.leftToEcho)
+	}
+	if err == nil {
 		return
 	}
 	if ctx.Err() == nil {

@@ -3,7 +3,6 @@ package wphttp_test
 // These tests show bugs that are still open. Each is expected to fail, and is then skipped.
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
-	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func TestTokenStaysShortThoughACalleeDropsTheSender(t *testing.T) {
@@ -39,18 +37,4 @@ func TestResponseInManyPartsLeavesABrowserNoMark(t *testing.T) {
 	})
 	wphttp.Handler(large, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	testutil.ExpectFailure(t, strings.HasPrefix(w.Header().Get("Set-Cookie"), "wp-stream."), "a browser with a mark never falls back to the database")
-}
-
-// Echo's error handler runs once the middleware has returned, even if the handler had answered before it failed.
-func TestTokenCoversAnErrorHandlerBehindAnAnswer(t *testing.T) {
-	newFares(t)
-	wphttp.TakeForEcho(t, "net/http/httptest")
-	var ctx context.Context
-	w, failing := httptest.NewRecorder(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx = r.Context()
-		w.WriteHeader(http.StatusAccepted)
-	})
-	wphttp.Handler(failing, "/").ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
-	sessiontest.Write(ctx, t, 1)
-	testutil.ExpectFailure(t, w.Header().Get(client.Header) == token.New, "the middleware cannot tell that handler from one that succeeded")
 }

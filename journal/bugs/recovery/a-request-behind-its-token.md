@@ -1,7 +1,7 @@
 # A gRPC request that left after its token
 
 - About: a gRPC request that missed a write
-- State: fixed in part
+- State: fixed; the rest by [writes that follow their token](../../decisions/clients/writes-that-follow-their-token.md)
 - Commit: 5a84ef24
 
 **Found by** an independent model testing the Go client.

@@ -1,9 +1,9 @@
 # Echo's error handler, behind its Gzip
 
 - About: a write that Echo's error handler makes after the middleware has returned
-- State: open
+- State: fixed; the rest by [writes that follow their token](../../decisions/clients/writes-that-follow-their-token.md)
 - Commit: 0d4c5454
-- Test: `TestTokenCoversAnErrorHandlerBehindAnAnswer`, `TestAResponseThatIsLeftToEchosErrorHandlerHasAMark`
+- Test: `TestAResponseThatIsLeftToEchosErrorHandlerHasAMark`
 
 **Found by** an independent model testing the Go middleware.
 
