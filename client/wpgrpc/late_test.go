@@ -17,12 +17,12 @@ import (
 )
 
 // telling connects to a server that sends a header at once, and gives the token that each call came with.
-func telling(t *testing.T, dialOpts ...grpc.DialOption) (*grpc.ClientConn, <-chan string) {
+func telling(t *testing.T) (*grpc.ClientConn, <-chan string) {
 	tokens := make(chan string, 1)
 	return dial(t, endless(func(stream grpc.ServerStream) error {
 		tokens <- testutil.Must(client.SessionFrom(stream.Context())).Export()
 		return stream.SendHeader(nil)
-	}), append(dialOpts, wpgrpc.DialOptions()...)), tokens
+	}), wpgrpc.DialOptions()), tokens
 }
 
 // serving connects to a server that gives the token which each request came with.
