@@ -242,7 +242,7 @@ func (c *contents) add(batch []byte) error {
 		var entries []*mvcc.Entry
 		switch m := message.(type) {
 		case *wire.Logged:
-			entries = m.Run.Entries
+			entries = m.Run.Decoded()
 		case *wire.State:
 			entries = m.Entries
 			for i := range m.Records {

@@ -129,7 +129,7 @@ func (m *machine) stopAsReleased() {
 			}
 			switch frame := frame.(type) {
 			case *wire.Logged:
-				converter.MendEntries(frame.Run.Entries)
+				converter.MendEntries(frame.Run.Decoded())
 			case *wire.State:
 				converter.MendState(frame)
 			}

@@ -96,8 +96,8 @@ func (t *transcript) request(p *pipe, m *wire.Request) {
 
 func (t *transcript) sync(p *pipe, shard int, m *wire.Sync) {
 	for _, e := range m.Run.Entries {
-		t.add("entries", "entry", p, "entry "+t.keyName(e.Key))
-		t.unacknowledged[p] = sentEntry{m.Replica, e.Seq, shard}
+		t.add("entries", "entry", p, "entry "+t.keyName(e.Key()))
+		t.unacknowledged[p] = sentEntry{m.Replica, e.Seq(), shard}
 	}
 	if sent, waits := t.unacknowledged[p.back]; waits && sent.shard == shard && m.Held[sent.log] >= sent.seq {
 		delete(t.unacknowledged, p.back)
@@ -111,7 +111,7 @@ func (t *transcript) stream(p *pipe, m *wire.Append) {
 	}
 	for _, run := range m.Runs {
 		for _, e := range run.Entries {
-			t.add("streams", "", p, fmt.Sprintf("append %s, written in %c", t.keyName(e.Key), 'A'+m.Origin))
+			t.add("streams", "", p, fmt.Sprintf("append %s, written in %c", t.keyName(e.Key()), 'A'+m.Origin))
 		}
 	}
 }

@@ -32,11 +32,12 @@ func (m *machine) asFirstRelease(change func(*mvcc.Entry)) {
 			case *wire.ClockOffsets, *wire.History, *wire.Watermarks, *wire.Witnessed:
 				continue
 			case *wire.Logged:
-				frame.Run.Encoded = nil
-				for _, e := range frame.Run.Entries {
+				entries := frame.Run.Decoded()
+				for _, e := range entries {
 					change(e)
 				}
-				converter.MendEntries(frame.Run.Entries)
+				converter.MendEntries(entries)
+				frame.Run = wire.RunOf(frame.Run.Prev, frame.Run.Last, entries...)
 			case *wire.State:
 				for i := range frame.Records {
 					frame.Records[i].History = nil

@@ -17,7 +17,7 @@ func TestLogsDoNotPutOffACheckpoint(t *testing.T) {
 	for seq := range uint64(writes) {
 		e := &mvcc.Entry{From: 1, Safe: 1, Seq: seq + 1, Key: []byte("fare")}
 		e.Version.Time, e.Value = stamp.Time(seq+1), make([]byte, valueBytes)
-		journal.Put(0, &wire.Logged{Origin: 1, Run: wire.Run{Prev: seq, Last: seq + 1, Entries: []*mvcc.Entry{e}}})
+		journal.Put(0, &wire.Logged{Origin: 1, Run: wire.RunOf(seq, seq+1, e)})
 	}
 	journal.Put(0, &wire.Meta{Horizon: stamp.Vector{1: 1}, Marks: wire.Marks{1: {Epoch: 1}}})
 	batch := journal.Take()

@@ -31,7 +31,7 @@ func (r *replayer) write(key string, record mvcc.Record) {
 	now := r.now()
 	e := &mvcc.Entry{From: now, Safe: now, Seq: r.seq + 1, Key: []byte(key), Record: record}
 	var journal wire.Writer
-	journal.Put(0, &wire.Logged{Origin: 1, Run: wire.Run{Prev: r.seq, Last: e.Seq, Entries: []*mvcc.Entry{e}}})
+	journal.Put(0, &wire.Logged{Origin: 1, Run: wire.RunOf(r.seq, e.Seq, e)})
 	journal.Put(0, &wire.Meta{Horizon: stamp.Vector{now, now}, Marks: wire.Marks{1: {Epoch: 1}}})
 	r.seq++
 	batch := journal.Take()
@@ -111,7 +111,7 @@ func TestReplayOfABurstStaysWithinTheLimit(t *testing.T) {
 		now, record := r.now(), mvcc.Record{Version: stamp.Version{Time: r.now()}, Value: make([]byte, valueBytes)}
 		e := &mvcc.Entry{From: now, Safe: now, Seq: r.seq + 1, Key: fmt.Append(nil, "fare:", i), Record: record}
 		var journal wire.Writer
-		journal.Put(0, &wire.Logged{Origin: 1, Run: wire.Run{Prev: r.seq, Last: e.Seq, Entries: []*mvcc.Entry{e}}})
+		journal.Put(0, &wire.Logged{Origin: 1, Run: wire.RunOf(r.seq, e.Seq, e)})
 		r.seq++
 		err := r.Replay(journal.Take())
 		if err != nil {

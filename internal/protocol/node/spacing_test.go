@@ -108,7 +108,7 @@ func gapUnder(t *testing.T, reads, writes uint64) (gap stamp.Time) {
 	for step := range uint64(300) {
 		run := wire.Run{Prev: step * writes / 100, Last: (step + 1) * writes / 100}
 		for seq := run.Prev; seq < run.Last; seq++ {
-			run.Entries = append(run.Entries, &mvcc.Entry{From: 1, Safe: 1, Seq: seq + 1, Key: []byte("fare")})
+			run.Entries = append(run.Entries, mvcc.AppendRaw(nil, &mvcc.Entry{From: 1, Safe: 1, Seq: seq + 1, Key: []byte("fare")}))
 		}
 		journal.Put(0, &wire.Logged{Log: 1, Run: run})
 		if err := n.Replay(journal.Take()); err != nil {

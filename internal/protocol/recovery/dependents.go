@@ -6,7 +6,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // The audit misses a restore if no replica got any of the lost history. A write that depends
@@ -43,15 +42,16 @@ func (g *Gate) WithholdsWatermark(depended stamp.Time) bool {
 	})
 }
 
-// LacksDependency reports whether one of the writes that a node has sent depends on such a time.
-func (g *Gate) LacksDependency(from topology.NodeID, entries []*mvcc.Entry) bool {
-	d := &g.Doubts
-	open := d.Unasked || d.Auditing() && !slices.Contains(d.Passed, from) // it may yet bring that proof
+// MayLackDependency reports whether LacksDependency is true of any time.
+func (g *Gate) MayLackDependency(from topology.NodeID) bool {
+	return g.Doubts.Unasked || g.Doubts.Auditing() && !slices.Contains(g.Doubts.Passed, from) // it may yet bring that proof
+}
+
+// LacksDependency reports whether a write that a node has sent depends on such a time, given its local one.
+func (g *Gate) LacksDependency(from topology.NodeID, t stamp.Time) bool {
 	// Other groups may lack a time that this one has been vouched, and have yet to hear.
-	early := d.Unasked && (g.ledger.Restarts.Suspect == 0 || g.view.Mono < g.ledger.Restarts.suspectAt+restartSpread)
-	return open && slices.ContainsFunc(entries, func(e *mvcc.Entry) bool {
-		return g.unserved(e.Deps[g.home]) || early && g.ledger.Uptime.MayLieInOutage(e.Deps[g.home])
-	})
+	early := g.Doubts.Unasked && (g.ledger.Restarts.Suspect == 0 || g.view.Mono < g.ledger.Restarts.suspectAt+restartSpread)
+	return g.MayLackDependency(from) && (g.unserved(t) || early && g.ledger.Uptime.MayLieInOutage(t))
 }
 
 // CheckDependents returns the doubts of a fork, or ends the question, once every node has spoken.

@@ -34,7 +34,7 @@ func answerMiss(t *testing.T, s *Replica, row []byte) *mvcc.Entry {
 	if s.own().last == before {
 		t.Fatal("the fill was refused")
 	}
-	e := *s.own().after(before)[0]
+	e := *s.own().after(before)[0].Entry()
 	e.Safe = e.From
 	return &e
 }

@@ -54,8 +54,8 @@ func (s *writes) noteReach(f *follower, reach stamp.Time) {
 	}
 	own := s.own()
 	applied := own.last
-	if i := sort.Search(len(own.entries), func(i int) bool { return own.entries[i].From > reach }); i < len(own.entries) {
-		applied = own.entries[i].Seq - 1
+	if i := sort.Search(len(own.entries), func(i int) bool { return own.entries[i].From() > reach }); i < len(own.entries) {
+		applied = own.entries[i].Seq() - 1
 	}
 	if f.movedAt == 0 {
 		f.rate = firstRate

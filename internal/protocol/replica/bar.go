@@ -23,7 +23,7 @@ func (s *acks) raiseBar(t stamp.Time) {
 	}
 	s.bar, s.gate.Bar, s.gate.Unsaved = t, t, true
 	s.writers = slices.DeleteFunc(s.writers, func(w writer) bool {
-		barred := mvcc.Predates(&s.own().after(w.seq - 1)[0].Record, t)
+		barred := mvcc.Predates(&s.own().after(w.seq - 1)[0].Entry().Record, t)
 		if barred {
 			s.refuse(w.node, w.id, wire.Undecided)
 		}

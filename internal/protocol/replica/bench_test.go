@@ -67,7 +67,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 				e.Version, e.Value = stamp.Version{Time: env.Now}, value[:env.Rand.IntN(len(value))]
 			}
 			for j := range m.Runs {
-				m.Runs[j] = wire.Run{Prev: seq, Last: seq + perRun, Entries: entries[j*perRun:][:perRun]}
+				m.Runs[j] = wire.RunOf(seq, seq+perRun, entries[j*perRun:][:perRun]...)
 			}
 			frames.Put(0, &m)
 			env.Cut[r+1] = env.Now - 100*ms

@@ -21,7 +21,7 @@ type brokenTakeover struct {
 	// yielded has the replica's own incarnation, in the place of the peer whose fence ended it.
 	yielded [topology.Replicas]uint64
 	// uncommitted are the entries that it dropped then. The third replica may have shown them.
-	uncommitted []*mvcc.Entry
+	uncommitted []mvcc.Raw
 }
 
 // noteFence comes before the replica in place j is fenced.
@@ -78,7 +78,7 @@ func (s *refounding) awaitsFormerHolder(a, b *answer) bool {
 		return true
 	}
 	entries, own := s.takeover.uncommitted, s.own()
-	if len(entries) > 0 && entries[0].Seq != own.last+1 {
+	if len(entries) > 0 && entries[0].Seq() != own.last+1 {
 		*s.takeover = brokenTakeover{}
 		return false
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
@@ -10,7 +11,7 @@ import (
 
 // An entry's way through its group: one replica logs it, a peer stores it, and the first commits it.
 
-// coordinate appends e to the replica's own log. Nobody sees it until a peer has it.
+// coordinate appends e to the replica's own log, and keeps nothing of it. Nobody sees it until a peer has it.
 func (s *group) coordinate(e *mvcc.Entry) {
 	if e.Flags&mvcc.Dead != 0 {
 		e.Expires = max(e.Expires, s.env.Now)
@@ -24,14 +25,14 @@ func (s *group) coordinateDated(e *mvcc.Entry) {
 	e.From = max(s.env.Now, s.closed+1, s.journal.lastFrom+1, e.Deps.Max()+1, s.journal.journalEnd()+1)
 	e.Seq, e.Origin, e.Coordinator = own.last+1, s.home, uint8(s.id.Replica+1)
 	s.journal.stampAbove(e.From)
-	own.put(e)
+	logged := own.write(e)
 	if decider.IsReceipts(e.Key) {
 		s.acks.lastOfMessage = e.Seq
 	}
-	s.journal.noteLogged(e)
+	s.journal.noteLogged(e.Deps[s.home])
 	s.env.Restarts.Depended.Merge(&e.Deps) // it may commit long after a restart has been announced
 	s.unconfirmedBytes += e.Bytes()
-	s.countMark(e, 1)
+	s.countMark(logged, 1)
 	s.env.InFlight += e.Bytes()
 	s.sent.add(s.env.Mono, e.Seq, e.Bytes())
 	s.journal.promise(s.journal.logRecord(s.home, s.id.Replica, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
@@ -53,24 +54,22 @@ func (s *group) storeRun(j int, run *wire.Run) {
 		return
 	}
 	for _, e := range run.Entries {
-		if e.Seq <= l.firm {
+		if e.Seq() <= l.firm {
 			continue
 		}
-		if e.From <= s.closed {
+		late := e.From() <= s.closed
+		if late {
 			p.late = s.closed + 1
 		}
-		if e.Safe != 0 {
+		if e.Safe() != 0 {
 			continue
 		}
-		p.owed, run.Encoded = true, nil
-		e.Safe = max(e.From, s.closed+1)
-		if e.Safe > e.From {
-			if delay := s.env.Now - e.From; delay < 2*maxTrail {
-				s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
-			}
+		p.owed = true
+		if delay := s.env.Now - e.From(); late && delay < 2*maxTrail {
+			s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
 		}
 	}
-	s.intake.take(s.home, j, run)
+	s.intake.take(s.home, j, run, s.closed+1)
 }
 
 // commit takes a peer's acknowledgement of the own log up to position through.
@@ -88,13 +87,28 @@ func (s *group) commit(through uint64, late stamp.Time) {
 	own.firm = through
 	s.history.noteStampedAlone(entries)
 	for _, e := range entries {
-		e.Safe = max(e.From, late)
+		e.SetSafe(max(e.From(), late))
 		s.checkCommit(e)
 		s.unconfirmedBytes = max(s.unconfirmedBytes-e.Bytes(), 0)
 		s.countMark(e, -1)
-		s.intake.admit(e)
 	}
+	s.intake.admitRun(s.home, entries)
+	s.tellWatched(entries)
 	s.acks.committed(entries)
+}
+
+// watch has an entry that was just coordinated get its Safe when it commits.
+func (s *group) watch(e *mvcc.Entry) { s.watched = append(s.watched, e) }
+
+func (s *group) tellWatched(committed []mvcc.Raw) {
+	for _, e := range committed {
+		for ; len(s.watched) > 0 && s.watched[0].Seq <= e.Seq(); s.watched = s.watched[1:] {
+			if w := s.watched[0]; w.Seq == e.Seq() && w.From == e.From() {
+				w.Safe = e.Safe()
+			}
+			s.watched[0] = nil
+		}
+	}
 }
 
 func (s *group) commitAgain(e *mvcc.Entry) {
@@ -104,7 +118,12 @@ func (s *group) commitAgain(e *mvcc.Entry) {
 }
 
 // countMark keeps count of an own entry that is logged (n = 1) or confirmed (-1).
-func (s *group) countMark(e *mvcc.Entry, n int) {
+func (s *group) countMark(logged mvcc.Raw, n int) {
+	if logged.Plain() {
+		return
+	}
+	var e mvcc.Entry
+	logged.Decode(&e)
 	if _, marked := mvcc.FirstMark(&e.Record); !marked {
 		return
 	}
@@ -132,7 +151,9 @@ func (s *group) expect(r stamp.Region, first int, runs ...*wire.Run) {
 		prefetch.Slice(l.lineage)
 		if len(run.Entries) > 0 {
 			prefetch.Append(l.entries)
-			s.store.Expect(r, first+i, run.Entries)
+		}
+		for _, e := range run.Entries {
+			s.store.ExpectKey(keyspace.Hash(e.Key()))
 		}
 	}
 }

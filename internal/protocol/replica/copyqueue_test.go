@@ -74,7 +74,7 @@ func TestStepsThatBringNothingCostFewRoundTrips(t *testing.T) {
 	const stepBytes, steps = 32 << 10, 100
 	s, _ := activeReplica()
 	for seq := range uint64(steps * stepBytes / skipBytes) {
-		s.intake.take(1, 0, &loggedAt(seq+1).Run)
+		s.intake.take(1, 0, &loggedAt(seq+1).Run, 0)
 	}
 	out := &narrowLink{room: 1}
 	s.env.Out = out

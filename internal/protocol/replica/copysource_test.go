@@ -21,9 +21,9 @@ const (
 func takeBulk(s *Replica, n int) {
 	for range n {
 		m := loggedAt(s.origins[1].logs[0].firm + 1)
-		e := m.Run.Entries[0]
+		e := m.Run.Entries[0].Entry()
 		e.Own(e.Key, make([]byte, bulkValueBytes))
-		s.intake.take(1, 0, &m.Run)
+		s.intake.take(1, 0, new(wire.RunOf(m.Run.Prev, m.Run.Last, e)), 0)
 	}
 }
 

@@ -101,15 +101,15 @@ func (s *history) diskEnd() stamp.Time { return cmp.Or(s.end.Reached, s.env.Repl
 // noteStampedAlone takes own entries that have just been committed. The replica may have
 // stamped them before it missed its peers, and so in what those take for an outage.
 // Watermarks stop just short of such stamps, and tokens get those times.
-func (s *history) noteStampedAlone(entries []*mvcc.Entry) {
-	first := entries[0].From
+func (s *history) noteStampedAlone(entries []mvcc.Raw) {
+	first := entries[0].From()
 	for _, out := range s.gate.Doubts.Outages {
 		if first > out.To {
 			continue
 		}
 		for _, e := range entries {
-			if out.From < e.From && e.From <= out.To {
-				s.env.Uptime.Extend(stamp.Interval{From: max(first-2, out.From), To: e.From})
+			if out.From < e.From() && e.From() <= out.To {
+				s.env.Uptime.Extend(stamp.Interval{From: max(first-2, out.From), To: e.From()})
 			}
 		}
 	}

@@ -230,6 +230,15 @@ func (s *holdings) HeapBytes() (logs, unsettled int64) {
 // forgetful reports whether some key may have had writes of which the replica has no record.
 func (s *holdings) forgetful() bool { return s.store.Forgot || s.gate.LastLoss() != 0 }
 
+// replaced reports whether others can do without an entry of a log.
+func (s *holdings) replaced(logged mvcc.Raw) bool {
+	logged.Decode(&s.env.decoded)
+	return s.store.Replaced(&s.env.decoded)
+}
+
+// putsOff is Env.PutsOff, but false for a store with an archive, since all those share one file.
+func (s *holdings) putsOff() bool { return s.env.PutsOff && s.store.ArchivedBytes() == 0 }
+
 func (s *holdings) unsettled() int {
 	_, n, _ := s.store.Sizes()
 	return n

@@ -29,7 +29,7 @@ func TestAFenceDropsTheOldIncarnationsReports(t *testing.T) {
 	env.Now, env.Mono = start+4*nodeview.MaxLead, start+4*nodeview.MaxLead
 	s.group.followClock()
 	s.Receive(newcomer, &wire.Sync{
-		Replica: 1, Inc: 2, ToInc: 1, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{e}}, Closed: closed, Held: wire.Positions{0, 1, 1},
+		Replica: 1, Inc: 2, ToInc: 1, Run: wire.RunOf(0, 1, e), Closed: closed, Held: wire.Positions{0, 1, 1},
 	})
 	if s.local().logs[1].firm != 1 {
 		t.Fatal("the newcomer's entry was not taken")

@@ -8,10 +8,11 @@ import (
 )
 
 // checkCommit asserts what must hold of a write as its coordinator commits it.
-func (s *group) checkCommit(e *mvcc.Entry) {
+func (s *group) checkCommit(logged mvcc.Raw) {
 	if !invariants.Enabled {
 		return
 	}
+	e := logged.Entry()
 	// A read at the watermark has been told that no such write will come.
 	if e.Safe <= s.watermark[s.home] {
 		invariants.Broken("shard %d commits a write at %d, under its watermark %d", s.shard, e.Safe, s.watermark[s.home])
@@ -30,7 +31,7 @@ func (s *group) checkAcknowledged(p *peer, late stamp.Time) {
 	if !invariants.Enabled || p.acked <= own.firm || p.last.held[s.id.Replica] > own.firm {
 		return
 	}
-	if safe := max(own.after(own.firm)[0].From, late); safe <= p.last.closed {
+	if safe := max(own.after(own.firm)[0].From(), late); safe <= p.last.closed {
 		invariants.Broken("shard %d commits a write at %d, and its peer had closed %d", s.shard, safe, p.last.closed)
 	}
 }
@@ -48,9 +49,9 @@ func (s *acks) checkAnswered(a *heldAck) {
 }
 
 // checkAdmitted asserts that reads are shown only committed entries.
-func (s *intake) checkAdmitted(e *mvcc.Entry) {
-	if invariants.Enabled && e.Safe < max(e.From, 1) {
-		invariants.Broken("shard %d admits an entry of %d, which is safe at %d", s.shard, e.From, e.Safe)
+func (s *intake) checkAdmitted(from, safe stamp.Time) {
+	if invariants.Enabled && safe < max(from, 1) {
+		invariants.Broken("shard %d admits an entry of %d, which is safe at %d", s.shard, from, safe)
 	}
 }
 

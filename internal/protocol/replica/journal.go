@@ -77,7 +77,7 @@ func (s *journal) logRecord(r stamp.Region, j int, run wire.Run) *wire.Logged {
 
 // journalEntries records uncommitted entries of the group's log j, in frames of about
 // a copy's step.
-func (s *journal) journalEntries(j int, entries []*mvcc.Entry) {
+func (s *journal) journalEntries(j int, entries []mvcc.Raw) {
 	for len(entries) > 0 {
 		room := max(int(s.env.Tuning.CopyBytes), 1)
 		part := fitting(entries, &room)

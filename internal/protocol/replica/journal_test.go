@@ -21,7 +21,7 @@ func loggedAt(seq uint64) *wire.Logged {
 	at := start + stamp.Time(seq)*stamp.Second
 	e := &mvcc.Entry{From: at, Safe: at, Seq: seq, Record: mvcc.Record{Version: stamp.Version{Time: at}}}
 	e.Own(fmt.Append(nil, "fare:", seq), []byte("455"))
-	return &wire.Logged{Origin: 1, Run: wire.Run{Prev: seq - 1, Last: seq, Entries: []*mvcc.Entry{e}}}
+	return &wire.Logged{Origin: 1, Run: wire.RunOf(seq-1, seq, e)}
 }
 
 func metaAt(horizon, purged stamp.Time) *wire.Meta {
@@ -105,18 +105,17 @@ func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 		s, meta := restartedReplica(), metaAt(1000, 0)
 		meta.Horizon[2], meta.Marks[2].Epoch = meta.Horizon[1], firstEpoch
 		write := loggedAt(1)
-		seen := write.Run.Entries[0]
+		seen := write.Run.Entries[0].Entry()
 		at := seen.Safe + stamp.Second
 		fill := &mvcc.Entry{From: at, Safe: at, Origin: 2, Seq: 1, Deps: stamp.Vector{1: at}}
 		miss := mvcc.Miss{Version: stamp.Version{Time: at - ms}}
 		miss.Seen.Raise(stamp.LogOf(1, write.Log), seen.From)
 		fill.Record = mvcc.NewFill(miss, at, nil, 0, 0)
 		fill.Own(seen.Key, nil)
-		seen.Origin = 1
 		if foresee {
 			s.replaying.Foresee(meta)
 		}
-		replay(t, s, &wire.Logged{Origin: 2, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{fill}}})
+		replay(t, s, &wire.Logged{Origin: 2, Run: wire.RunOf(0, 1, fill)})
 		replay(t, s, metaAt(0, 0))
 		replay(t, s, write)
 		replay(t, s, meta)

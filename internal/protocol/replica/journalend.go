@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // A watermark trails the writes, so the last ones in a journal depend on times that no
@@ -15,12 +14,9 @@ import (
 // node coordinated up to there. Every write has one coordinator, so three journals have
 // all of the group's writes up to the earliest of their ends.
 
-// noteLogged takes an entry that goes into the journal, or comes out of it.
-func (s *journal) noteLogged(e *mvcc.Entry) {
-	if e.Origin == s.home {
-		s.env.loggedPast = max(s.env.loggedPast, e.Deps[s.home])
-	}
-}
+// noteLogged takes the local time that an entry of this region depends on, as that goes into
+// the journal or comes out of it.
+func (s *journal) noteLogged(past stamp.Time) { s.env.loggedPast = max(s.env.loggedPast, past) }
 
 // journalEnd returns a time that the replica's next write must be stamped above. The
 // ceiling keeps a peer's wrong clock from moving stamps far.
@@ -35,6 +31,6 @@ func (s *journal) replayJournalEnd() {
 	}
 	s.coordinated = s.journalEnd()
 	if own := s.own(); own.last > own.firm {
-		s.coordinated = min(s.coordinated, own.after(own.firm)[0].From-1)
+		s.coordinated = min(s.coordinated, own.after(own.firm)[0].From()-1)
 	}
 }

@@ -96,9 +96,7 @@ func (s *Replica) Resume(k *Kept) {
 func (s *Replica) ResumeLog(m *wire.Logged) {
 	l := &s.origins[m.Origin].logs[m.Log]
 	for _, e := range m.Run.Entries {
-		e.Keep()
-		e.Origin, e.Coordinator = m.Origin, uint8(m.Log+1)
-		l.bytes += e.Bytes()
+		l.entries = slices.Insert(l.entries, len(l.entries)-int(l.last-l.firm), l.clone(e))
+		l.bytes += loggedBytes(e)
 	}
-	l.entries = slices.Insert(l.entries, len(l.entries)-int(l.last-l.firm), m.Run.Entries...)
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // leads knows how far the versions that a replica holds were ahead of their stamps, as an ID
@@ -25,11 +24,6 @@ func (l *leads) add(version, madeAt stamp.Time) {
 	if version > madeAt {
 		l.recent = lead{max(l.recent.by, version-madeAt), max(l.recent.upTo, version)}
 	}
-}
-
-// addEntry also goes by the replica's own clock, in case the stamp's is fast.
-func (l *leads) addEntry(e *mvcc.Entry, now stamp.Time) {
-	l.add(max(e.Rank().Time, mvcc.RetimedAt(&e.Record)), min(e.From, now))
 }
 
 // addSettled allows for records that come without their stamps.

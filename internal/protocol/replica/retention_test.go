@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -34,15 +36,28 @@ func TestThinningCopiesAnEntryOnce(t *testing.T) {
 	for seq := range uint64(4) {
 		l.put(loggedAt(seq + 1).Run.Entries[0])
 	}
-	seen := map[*mvcc.Entry]bool{l.entries[3]: true}
+	seen := map[*byte]bool{&l.entries[3][0]: true}
 	for seq := range uint64(3) {
 		l.thinLast = 0
-		l.thin(func(*mvcc.Entry) bool { return true }, func(e *mvcc.Entry) bool { return e.Seq == seq+1 })
-		seen[l.entries[len(l.entries)-1]] = true
+		l.thin(func(mvcc.Raw) bool { return true }, func(e mvcc.Raw) bool { return e.Seq() == seq+1 })
+		seen[&l.entries[len(l.entries)-1][0]] = true
 	}
 	if len(l.entries) != 1 || len(seen) != 2 {
 		t.Errorf("%d entries are left, and the last was copied %d times", len(l.entries), len(seen)-1)
 	}
+}
+
+func TestASmallEntryKeepsNoLargeOneAlive(t *testing.T) {
+	var l log
+	l.write(&mvcc.Entry{Seq: 1})
+	large := weak.Make(&l.write(&mvcc.Entry{Seq: 2, Record: mvcc.Record{Value: make([]byte, 8<<10)}})[0])
+	l.write(&mvcc.Entry{Seq: 3})
+	l.dropFirst()
+	l.dropFirst()
+	if runtime.GC(); large.Value() != nil {
+		t.Error("the large entry is still in memory")
+	}
+	runtime.KeepAlive(&l)
 }
 
 // logWrites gives a replica so many of a peer's writes, a millisecond apart, that end at start.
@@ -50,7 +65,7 @@ func logWrites(s *Replica, count int) *log {
 	l := &s.local().logs[1]
 	for i := range count {
 		at := start - stamp.Time(count-i)*ms
-		l.put(&mvcc.Entry{Seq: uint64(i + 1), From: at, Safe: at})
+		l.write(&mvcc.Entry{Seq: uint64(i + 1), From: at, Safe: at})
 	}
 	l.firm, s.watermark[s.home], s.exposure.synced = l.last, start, wire.Positions{1: l.last}
 	s.env.LogBytes, s.env.ThinBytes = l.bytes, l.bytes
@@ -93,10 +108,10 @@ func TestABacklogIsDroppedInSteps(t *testing.T) {
 func TestAFloodIsDroppedFasterThanItCame(t *testing.T) {
 	var l log
 	for at := range stamp.Second / 10 {
-		l.put(&mvcc.Entry{Seq: uint64(at + 1), Safe: 10 * at})
+		l.write(&mvcc.Entry{Seq: uint64(at + 1), Safe: 10 * at})
 	}
 	l.firm = l.last
-	if l.dropThrough(stamp.Never, dropSpan); len(l.entries) == 0 || l.entries[0].Safe < 4*step {
+	if l.dropThrough(stamp.Never, dropSpan); len(l.entries) == 0 || l.entries[0].Safe() < 4*step {
 		t.Errorf("one step left %d of %d entries", len(l.entries), l.last)
 	}
 }

@@ -182,7 +182,7 @@ func (s *salvaging) commitLost(part *wire.State, since stamp.Time) {
 	}
 	s.search.through = s.own().last
 	if repeats := s.own().after(before); len(repeats) > 0 {
-		s.search.last = repeats[len(repeats)-1]
+		s.search.last = repeats[len(repeats)-1].Entry()
 	}
 }
 

@@ -126,6 +126,6 @@ func TestSalvageDoesNotMultiplyItsOwnRepeats(t *testing.T) {
 		if len(repeats) != 2 {
 			t.Fatalf("after loss %d, two writes were committed again as %d", loss+1, len(repeats))
 		}
-		held = append(held, repeats...)
+		held = append(held, repeats[0].Entry(), repeats[1].Entry())
 	}
 }

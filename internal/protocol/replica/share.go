@@ -27,7 +27,7 @@ func (s *streams) carrier(sub *subscription) int {
 }
 
 // standsBy reports whether a direct stream should leave what it lacks to another.
-func (s *streams) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
+func (s *streams) standsBy(sub *subscription, lacking *[topology.Replicas][]mvcc.Raw) bool {
 	if s.env.Mono >= sub.standbyTill || !s.direct(sub) || s.carrier(sub) == s.id.Replica {
 		return false
 	}
@@ -40,7 +40,7 @@ func (s *streams) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 	}
 	var bytes int64
 	for j, entries := range lacking {
-		if l := &s.local().logs[j]; len(entries) > 0 && entries[0].From <= sub.missedTill {
+		if l := &s.local().logs[j]; len(entries) > 0 && entries[0].From() <= sub.missedTill {
 			bytes += l.bytes * int64(len(entries)) / int64(len(l.entries))
 		}
 	}

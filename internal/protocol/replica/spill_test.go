@@ -47,7 +47,7 @@ func TestACrammedNodeCapsItsLogsAsABacklogComes(t *testing.T) {
 		e := remoteEntry(start+1+stamp.Time(seq), 0, bulkValueBytes)
 		e.Seq = seq + 1
 		m := &wire.Append{Origin: 1, Epoch: s.origins[1].epoch}
-		m.Runs[0] = wire.Run{Prev: seq, Last: seq + 1, Entries: []*mvcc.Entry{e}}
+		m.Runs[0] = wire.RunOf(seq, seq+1, e)
 		s.inbound.onAppend(topology.MakeID(1, 1), m)
 	}
 	if logs, _ := s.HeapBytes(); logs > s.env.LogBytes || s.spilled.Len() != 9 {

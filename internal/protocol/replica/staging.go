@@ -18,7 +18,7 @@ type staging struct {
 	// between is who sent them to whom. They are void once that has changed.
 	between incarnations
 	// entries follow on from the log, and syncs has the sync that each waits for.
-	entries []*mvcc.Entry
+	entries []mvcc.Raw
 	syncs   []disk.SyncNumber
 }
 
@@ -35,11 +35,11 @@ func (q *staging) takeFirst(n int) wire.Run {
 }
 
 // runOf returns the run of consecutive entries.
-func runOf(entries []*mvcc.Entry) wire.Run {
+func runOf(entries []mvcc.Raw) wire.Run {
 	if len(entries) == 0 {
 		return wire.Run{}
 	}
-	return wire.Run{Prev: entries[0].Seq - 1, Last: entries[len(entries)-1].Seq, Entries: entries}
+	return wire.Run{Prev: entries[0].Seq() - 1, Last: entries[len(entries)-1].Seq(), Entries: entries}
 }
 
 // stagedFrom returns replica j's staged entries, less any that are void or have
@@ -47,28 +47,29 @@ func runOf(entries []*mvcc.Entry) wire.Run {
 func (s *group) stagedFrom(j int) (q *staging, end uint64) {
 	q, firm := &s.staged[j], s.local().logs[j].firm
 	between := incarnations{s.local().epoch, s.id.Members[j].Inc, s.inc()}
-	if q.between != between || len(q.entries) > 0 && q.entries[0].Seq > firm+1 {
+	if q.between != between || len(q.entries) > 0 && q.entries[0].Seq() > firm+1 {
 		*q = staging{between: between}
 	}
 	if len(q.entries) > 0 {
-		q.takeFirst(int(min(firm+1-q.entries[0].Seq, uint64(len(q.entries)))))
+		q.takeFirst(int(min(firm+1-q.entries[0].Seq(), uint64(len(q.entries)))))
 	}
 	return q, firm + uint64(len(q.entries))
 }
 
 // stage adds the new entries of a run from replica j's log, and returns them. It
 // adds none if the run would leave a gap.
-func (s *group) stage(j int, run *wire.Run, sync disk.SyncNumber) []*mvcc.Entry {
+func (s *group) stage(j int, run *wire.Run, sync disk.SyncNumber) []mvcc.Raw {
 	q, end := s.stagedFrom(j)
 	if run.Prev > end || run.Last <= end || uint64(len(run.Entries)) != run.Last-run.Prev {
 		return nil
 	}
 	fresh := run.Entries[end-run.Prev:]
 	for _, e := range fresh {
-		e.Safe = 0 // it follows one that is uncommitted here
+		e = slices.Clone(e)
+		e.SetSafe(0) // it follows one that is uncommitted here
 		q.entries, q.syncs = append(q.entries, e), append(q.syncs, sync)
 	}
-	return fresh
+	return q.entries[len(q.entries)-len(fresh):]
 }
 
 // receiveRun takes entries that replica j sent from its own log.
@@ -113,10 +114,7 @@ func (s *group) recoverStaged(complete bool) {
 		if !complete || len(run.Entries) == 0 {
 			continue
 		}
-		for _, e := range run.Entries {
-			e.Safe = max(e.From, s.journal.ceiling+1)
-		}
 		s.history.restamped = true
-		s.intake.take(s.home, j, &run)
+		s.intake.take(s.home, j, &run, s.journal.ceiling+1)
 	}
 }

@@ -13,6 +13,7 @@ func (s *reads) standIn(original *mvcc.Entry) *mvcc.Entry {
 	} else {
 		s.group.coordinate(e)
 	}
+	s.group.watch(e)
 	if s.standIns == nil {
 		s.standIns = map[string][]*mvcc.Entry{}
 	}

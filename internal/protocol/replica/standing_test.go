@@ -24,6 +24,7 @@ func commitFare(s *Replica, at stamp.Time, fare string, secure bool) {
 	e := &mvcc.Entry{Record: mvcc.Record{Version: stamp.Version{Time: at}}}
 	e.Own([]byte("fare"), []byte(fare))
 	s.group.coordinate(e)
+	s.group.watch(e)
 	s.group.commit(e.Seq, 0)
 	s.watermark[s.home] = e.Safe
 	for j := 0; secure && j < len(s.neighbours.peers); j++ {

@@ -116,9 +116,9 @@ func (s *joining) onBequest(from topology.NodeID, m *wire.Bequest) {
 	own.dropUncommitted()
 	s.journal.saveMeta()
 	for _, e := range run.Entries {
-		if e.Seq == own.last+1 { // a peer may have passed on the first ones
+		if e.Seq() == own.last+1 { // a peer may have passed on the first ones
 			own.put(e)
-			s.journal.noteLogged(e)
+			s.journal.noteLogged(e.Dep(s.home))
 		}
 	}
 	s.journal.journalEntries(s.id.Replica, own.after(own.firm))

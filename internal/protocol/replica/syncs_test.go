@@ -53,7 +53,7 @@ func TestASlowThirdReplicaCostsNoSyncAndASilentOneDoes(t *testing.T) {
 	s, _ := activeReplica()
 	syncNow(s)
 	s.acks.await(writer{seq: 1}, false)
-	s.acks.committed([]*mvcc.Entry{{Seq: 1, From: start, Safe: start}})
+	s.acks.committed(wire.RunOf(0, 1, &mvcc.Entry{Seq: 1, From: start, Safe: start}).Entries)
 	s.env.Mono += s.env.Tuning.Heartbeat
 	s.acks.release()
 	if s.env.Syncs.Due() {
@@ -121,7 +121,7 @@ func TestEntriesOfAFencedPeerAreNeverStored(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, _ := syncingReplica()
 			run := loggedAt(1).Run
-			run.Entries[0].Safe = 0
+			run.Entries[0].SetSafe(0)
 			s.Receive(s.id.Members[1].Node, &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Run: run})
 			if fenced {
 				s.joining.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
@@ -146,7 +146,7 @@ func TestWhereWorkQueuesTheThirdReplicaGetsLongerButNotForEver(t *testing.T) {
 	syncNow(s)
 	s.env.Queueing = stamp.Second
 	s.acks.await(writer{seq: 1}, false)
-	s.acks.committed([]*mvcc.Entry{{Seq: 1, From: start, Safe: start}})
+	s.acks.committed(wire.RunOf(0, 1, &mvcc.Entry{Seq: 1, From: start, Safe: start}).Entries)
 	s.env.Mono += 40 * ms
 	if s.acks.release(); s.env.Syncs.Due() || len(s.acks.pending) != 1 {
 		t.Errorf("after 40 ms, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.acks.pending))

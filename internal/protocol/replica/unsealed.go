@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // unseal has the replica forget that it depended on some retired regions at all.
@@ -14,10 +15,17 @@ func (s *replaying) unseal(regions topology.RegionSet) {
 		s.store.StopWaitingFor(r)
 		for q := range stamp.Region(stamp.MaxRegions) {
 			for j := range s.origins[q].logs {
-				for _, e := range s.origins[q].logs[j].entries {
-					e.Deps[r] = 0
-				}
+				s.origins[q].logs[j].dropDependencies(r)
 			}
 		}
+	}
+}
+
+func (l *log) dropDependencies(r stamp.Region) {
+	for i, logged := range l.entries {
+		e := logged.Entry()
+		e.Deps[r] = 0
+		l.entries[i] = mvcc.AppendRaw(nil, e)
+		l.bytes += loggedBytes(l.entries[i]) - loggedBytes(logged)
 	}
 }

@@ -8,7 +8,7 @@ func TestSettlingAheadTakesWorkOffTheNextTick(t *testing.T) {
 	for ahead := range afterTick {
 		s, _ := activeReplica()
 		for seq := range uint64(entries) {
-			e := loggedAt(seq + 1).Run.Entries[0]
+			e := loggedAt(seq + 1).Run.Entries[0].Entry()
 			s.intake.admit(e)
 			s.store.Horizon.Raise(e.Origin, e.Safe)
 		}
@@ -29,7 +29,7 @@ func TestSettlingAheadTakesWorkOffTheNextTick(t *testing.T) {
 
 func TestOnlyTheGroupsOwnWritesCountAsCommits(t *testing.T) {
 	s, _ := activeReplica()
-	local, remote := loggedAt(1).Run.Entries[0], loggedAt(2).Run.Entries[0]
+	local, remote := loggedAt(1).Run.Entries[0].Entry(), loggedAt(2).Run.Entries[0].Entry()
 	remote.Origin = 1
 	s.intake.admit(local)
 	s.intake.admit(remote)

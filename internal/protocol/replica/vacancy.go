@@ -97,7 +97,7 @@ func (s *vacancy) SeekKeys(budget int) (left int) {
 		}
 		*s = vacancy{vacancyUses: s.vacancyUses, of: s.occasion(), onDisk: s.spilled.Walk(allOrigins)}
 		for _, e := range s.own().after(s.own().firm) {
-			s.meetKey(e.Key, &e.Record, false)
+			s.meetKey(e.Key(), &e.Entry().Record, false)
 		}
 		for _, key := range s.crossings.Keys() {
 			for change := range s.crossings.Of([]byte(key)) {

@@ -101,7 +101,7 @@ func (q *queue) push(e *mvcc.Entry) {
 		}
 		break
 	}
-	buf := wire.AppendEntry(append(q.buffers.write[:0], make([]byte, headerBytes)...), e)
+	buf := mvcc.AppendRaw(append(q.buffers.write[:0], make([]byte, headerBytes)...), e)
 	h.size = int64(len(buf) - headerBytes)
 	h.put(buf)
 	q.buffers.write = buf

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
@@ -31,16 +30,14 @@ func (r *Reader) Vet(f *Frame) error {
 }
 
 // Stretch is some consecutive batches of a journal. It is used again and again, and so
-// are its messages and entries.
+// are its messages.
 type Stretch struct {
 	Frames []Frame
-	// Spent are zero entries that nothing else refers to, for Decode to use.
-	Spent []*mvcc.Entry
 }
 
 // Decode appends the frames of a batch, with those decoded that carry entries or records.
 // They are most of a journal, and mean the same whatever came before, so stretches can be
-// decoded in any order. The frames point into batch, and the entries of a Logged are Lent.
+// decoded in any order. The frames point into batch.
 func (s *Stretch) Decode(batch []byte) {
 	var r Reader
 	for len(batch) > 0 {
@@ -57,28 +54,15 @@ func (s *Stretch) Decode(batch []byte) {
 			if f.spare == nil {
 				f.spare = new(Logged)
 			}
-			r.messages[k], r.lender = f.spare, s
+			r.messages[k] = f.spare
 		}
 		if k == kindLogged || k == kindState {
 			// After an error it stays encoded, and fails again when its turn comes.
 			f.Shard, f.Message, _, _ = r.Next(f.Encoded)
-			f.uses, r.c.uses, r.messages[k], r.lender = r.c.uses, nil, nil, nil
+			f.uses, r.c.uses, r.messages[k] = r.c.uses, nil, nil
 		}
 		s.Frames, batch = append(s.Frames, f), batch[len(f.Encoded):]
 	}
-}
-
-// lend returns a zero entry that is Lent.
-func (s *Stretch) lend() *mvcc.Entry {
-	const ahead = 4
-	n := len(s.Spent)
-	if n == 0 {
-		return &mvcc.Entry{Lent: true}
-	}
-	prefetch.Value(s.Spent[max(n-ahead, 0)])
-	e := s.Spent[n-1]
-	s.Spent[n-1], s.Spent, e.Lent = nil, s.Spent[:n-1], true
-	return e
 }
 
 // Expect fetches what the frames after the ith will need, which another core has
@@ -97,7 +81,7 @@ func (s *Stretch) Expect(i int) {
 	}
 	if m := logged(1); m != nil {
 		for _, e := range m.Run.Entries {
-			prefetch.Value(e)
+			e.Expect()
 		}
 	} else if i+step < len(s.Frames) {
 		prefetch.Slice(s.Frames[i+step].Encoded[:1])

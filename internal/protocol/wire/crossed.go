@@ -6,10 +6,7 @@ import "github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 type Crossed struct{ mvcc.CrossingChange }
 
 func (m *Crossed) walk(c *codec) {
-	if c.reading {
-		m.Entry = new(mvcc.Entry)
-	}
-	c.entry(m.Entry, 0)
+	c.entry(&m.Entry)
 	c.version(&m.Limit)
 	c.version(&m.Highest)
 	c.time(&m.Since)

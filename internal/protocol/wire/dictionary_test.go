@@ -20,7 +20,7 @@ func TestADictionaryGoesOnceAheadOfItsValues(t *testing.T) {
 		sender.Sample(uint64(n), value, 0, 1)
 	}
 	record := mvcc.Record{Value: sender.Pack(value, 0), Packed: true}
-	run := Run{Last: 1, Entries: []*mvcc.Entry{{Seq: 1, Key: []byte("k"), Record: record}}}
+	run := RunOf(0, 1, &mvcc.Entry{Seq: 1, Key: []byte("k"), Record: record})
 	var plain Writer
 	var frozen Frozen
 	frozen.Freeze(&Logged{Run: run})

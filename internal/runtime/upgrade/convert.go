@@ -58,7 +58,7 @@ func (b *Batches) put(shard keyspace.Shard, frame any) {
 	switch m := frame.(type) {
 	case *logged:
 		b.MendEntries(m.entries)
-		frame = &wire.Logged{Origin: m.origin, Log: m.log, Run: wire.Run{Prev: m.prev, Last: m.last, Entries: m.entries}}
+		frame = &wire.Logged{Origin: m.origin, Log: m.log, Run: wire.RunOf(m.prev, m.last, m.entries...)}
 	case *wire.State:
 		b.MendState(m)
 	case *meta:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -148,6 +149,18 @@ func (r Raw) Origin() stamp.Region { return stamp.Region(r[atLog] >> originShift
 // Coordinator returns the Entry's.
 func (r Raw) Coordinator() uint8 { return r[atLog] % (1 << originShift) }
 
+// SetLog sets the Origin and the Coordinator of an entry that no Store has yet.
+func (r Raw) SetLog(origin stamp.Region, coordinator uint8) {
+	if log := uint8(origin)<<originShift | coordinator; log != r[atLog] {
+		if r[atLog], r[atKind] = log, r[atKind]&^isRare; rare(r.Key(), r.historyBytes(), coordinator) {
+			r[atKind] |= isRare
+		}
+	}
+}
+
+// Expect fetches the head of the entry, and the start of its key.
+func (r Raw) Expect() { prefetch.Slice(r[:min(len(r), 2*headBytes)]) }
+
 // Seq returns the Entry's.
 func (r Raw) Seq() uint64 { return le.Uint64(r[atSeq:]) }
 
@@ -179,6 +192,13 @@ func (r Raw) Deps(deps *stamp.Vector) {
 			deps[i] = from - stamp.Time(below)
 		}
 	}
+}
+
+// Dep returns one time of the Deps.
+func (r Raw) Dep(region stamp.Region) stamp.Time {
+	var deps stamp.Vector
+	r.Deps(&deps)
+	return deps[region]
 }
 
 func (r Raw) keyAt() int { return headBytes + 4*int(r[atRegions])<<(r[atBits]&isWide) }
