@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -15,26 +16,29 @@ import (
 // bytes for each shard, and nothing for a key.
 type Batches struct {
 	out wire.Writer
+	state
+}
 
-	// known has the cluster's regions, and those that the journal has had a watermark of.
-	known topology.RegionSet
-	// pastFirstRelease is set by the first wire.ClockOffsets. The first release wrote none, and
+type state struct {
+	// Known has the cluster's regions, and those that the journal has had a watermark of.
+	Known topology.RegionSet
+	// PastFirstRelease is set by the first wire.ClockOffsets. The first release wrote none, and
 	// later ones write one ahead of any entry.
-	pastFirstRelease bool
-	// sealed has that field of each shard's last meta, unless it was zero.
-	sealed map[keyspace.Shard]topology.RegionSet
-
-	// marksHints is set by the first wire.Mixed. Releases that mark hints write one ahead of a checkpoint's values.
-	marksHints bool
-	mixed      mixed.Set
+	PastFirstRelease bool
+	// Sealed has that field of each shard's last meta, unless it was zero.
+	Sealed map[keyspace.Shard]topology.RegionSet
+	// MarksHints is set by the first wire.Mixed. Releases that mark hints write one ahead of a checkpoint's values.
+	MarksHints bool
+	// MixesAny and MixesEvery describe the mixed prefixes so far.
+	MixesAny, MixesEvery bool
 }
 
 // NewBatches is for a journal of the given cluster.
 func NewBatches(cluster *topology.Map) *Batches {
-	b := &Batches{sealed: map[keyspace.Shard]topology.RegionSet{}}
+	b := &Batches{state: state{Sealed: map[keyspace.Shard]topology.RegionSet{}}}
 	for r, region := range &cluster.Regions {
 		if region != nil {
-			b.known |= 1 << r
+			b.Known |= 1 << r
 		}
 	}
 	return b
@@ -48,10 +52,25 @@ func (b *Batches) Convert(batch []byte) ([]byte, error) {
 
 // End returns what must follow the last batch, which may be nothing.
 func (b *Batches) End() []byte {
-	for _, shard := range slices.Sorted(maps.Keys(b.sealed)) {
+	for _, shard := range slices.Sorted(maps.Keys(b.Sealed)) {
 		b.unseal(shard)
 	}
 	return b.out.Take()
+}
+
+// State returns all that b remembers.
+func (b *Batches) State() []byte {
+	text, err := json.Marshal(b.state)
+	if err != nil {
+		panic(err) // it holds nothing that JSON refuses
+	}
+	return text
+}
+
+// SetState is the reverse of State.
+func (b *Batches) SetState(text []byte) error {
+	b.state = state{}
+	return json.Unmarshal(text, &b.state)
 }
 
 func (b *Batches) put(shard keyspace.Shard, frame any) {
@@ -65,10 +84,10 @@ func (b *Batches) put(shard keyspace.Shard, frame any) {
 		b.noteMeta(shard, m)
 		frame = &m.Meta
 	case *wire.ClockOffsets:
-		b.pastFirstRelease = true
+		b.PastFirstRelease = true
 	case *wire.Mixed:
-		b.marksHints = true
-		b.mixed.Add(m.Prefixes...)
+		b.MarksHints, b.MixesAny = true, b.MixesAny || len(m.Prefixes) > 0
+		b.MixesEvery = b.MixesEvery || slices.Contains(m.Prefixes, mixed.Every)
 	}
 	b.out.Put(shard, frame.(wire.Message))
 }
@@ -76,12 +95,12 @@ func (b *Batches) put(shard keyspace.Shard, frame any) {
 func (b *Batches) noteMeta(shard keyspace.Shard, m *meta) {
 	for r := range m.Marks {
 		if m.Marks[r].Watermark != 0 {
-			b.known |= 1 << r
+			b.Known |= 1 << r
 		}
 	}
 	if m.sealed != 0 {
-		b.sealed[shard] = m.sealed
-	} else if b.sealed[shard] != 0 { // here the journal changed hands
+		b.Sealed[shard] = m.sealed
+	} else if b.Sealed[shard] != 0 { // here the journal changed hands
 		b.unseal(shard)
 	}
 }
@@ -89,19 +108,16 @@ func (b *Batches) noteMeta(shard keyspace.Shard, m *meta) {
 // unseal undoes what the first release did to retired regions. It showed all their writes, and let the horizon
 // run on with the clock. The survivors can then agree on final times, as for any retired region.
 func (b *Batches) unseal(shard keyspace.Shard) {
-	b.out.Put(shard, &wire.Unsealed{Regions: b.sealed[shard]})
-	delete(b.sealed, shard)
+	b.out.Put(shard, &wire.Unsealed{Regions: b.Sealed[shard]})
+	delete(b.Sealed, shard)
 }
 
 // MendState is what Convert does to a step of a copy or a checkpoint.
 func (b *Batches) MendState(m *wire.State) {
-	for _, e := range m.Entries {
-		giveCoordinator(e)
-	}
+	giveHistories(m)
 	b.MendEntries(m.Entries)
 	for i := range m.Records {
-		giveSettledHistory(&m.Records[i].Record, &m.Horizon)
-		b.mendRecord(m.Records[i].Key, &m.Records[i].Record, !b.marksHints)
+		b.mendRecord(m.Records[i].Key, &m.Records[i].Record, !b.MarksHints)
 	}
 }
 
@@ -109,8 +125,8 @@ func (b *Batches) MendState(m *wire.State) {
 // and their writes never became visible. A region that a later entry names may be one that the node has yet to hear of.
 func (b *Batches) MendEntries(entries []*mvcc.Entry) {
 	for _, e := range entries {
-		for r := 0; !b.pastFirstRelease && r < regions; r++ {
-			if b.known&(1<<r) == 0 {
+		for r := 0; !b.PastFirstRelease && r < regions; r++ {
+			if b.Known&(1<<r) == 0 {
 				e.Deps[r] = 0
 			}
 		}
@@ -121,11 +137,11 @@ func (b *Batches) MendEntries(entries []*mvcc.Entry) {
 // mendRecord marks a hint of a release that did not. Those kept no note of which rows and deletes depend on
 // a value either, so the first value mixes every prefix. A later release that took a hint for a value did so too.
 func (b *Batches) mendRecord(key []byte, r *mvcc.Record, surelyUnmarked bool) {
-	if !b.marksHints || b.mixed.HasEvery() {
+	if !b.MarksHints || b.MixesEvery {
 		mvcc.MarkReleasedHint(r, surelyUnmarked)
 	}
-	if b.mixed.Len() == 0 && r.Flags&mvcc.Dead == 0 && !keyspace.Reserved(key) && wire.IsWritten(key, r) {
-		b.mixed.Add(mixed.Every)
+	if !b.MixesAny && r.Flags&mvcc.Dead == 0 && !keyspace.Reserved(key) && wire.IsWritten(key, r) {
+		b.MixesAny, b.MixesEvery = true, true
 		b.out.Put(0, &wire.Mixed{Prefixes: []mixed.Prefix{mixed.Every}})
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -27,6 +28,16 @@ func giveMiss(r *mvcc.Record, seen *stamp.Vector) {
 		miss.Seen.Raise(log, seen[log/stamp.LogsPerRegion])
 	}
 	mvcc.SetMiss(r, miss)
+}
+
+// giveHistories is for a step of a copy or a checkpoint.
+func giveHistories(m *wire.State) {
+	for _, e := range m.Entries {
+		giveCoordinator(e)
+	}
+	for i := range m.Records {
+		giveSettledHistory(&m.Records[i].Record, &m.Horizon)
+	}
 }
 
 // giveSettledHistory takes a fill to have seen all that had settled with it. A write

@@ -29,6 +29,7 @@ func (r *reader) record() (key []byte, rec mvcc.Record) {
 		rec.History = r.bytes(table.MaxHistoryBytes)
 	}
 	rec.Flags, rec.Packed, rec.Type = uint8(flags&(isDead|isFilled)), flags&isPacked != 0, table.Type(flags/typeUnit)
+	r.require(!rec.Packed || pack.Size(rec.Value) > 0)
 	if flags&isWithdrawal != 0 {
 		withdraw(&rec)
 	}

@@ -1,11 +1,8 @@
 package upgrade
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -13,13 +10,13 @@ import (
 )
 
 // Journal converts the journal in dir, if an earlier release wrote it. Call it before wal.Open.
-// It needs free disk for a second copy, and memory for one batch.
+// After an error nothing is lost, and it can be called again; see wal.Convert.
 func Journal(dir string, cluster *topology.Map, log *slog.Logger) error {
 	return convert(dir, sharedMemoryDir(), cluster, log)
 }
 
 func convert(dir, shared string, cluster *topology.Map, log *slog.Logger) error {
-	if outdated, err := wal.Outdated(dir); !outdated {
+	if needs, _, err := wal.Outdated(dir); !needs {
 		return err
 	}
 	absolute, err := filepath.Abs(dir)
@@ -28,19 +25,17 @@ func convert(dir, shared string, cluster *topology.Map, log *slog.Logger) error 
 	}
 	began, left := time.Now(), &leftovers{shared: shared, dir: absolute}
 	log.Info("converting the journal of an earlier release", "bytes", wal.Size(dir))
-	found, err := wal.Convert(dir, struct {
+	problem, err := wal.Convert(dir, struct {
 		*leftovers
 		*Batches
 	}{left, NewBatches(cluster)})
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return fmt.Errorf("%w; nothing is lost, but an upgrade needs room for a second copy of the journal: make room, and start again", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	left.remove()
-	if found.Problem != "" {
-		log.Warn("the journal was not as it was left", "problem", found.Problem, "whole", found.Whole)
+	if problem != "" {
+		log.Warn("the journal was not as it was left", "problem", problem)
 	}
-	log.Info("journal converted", "took", time.Since(began).Round(time.Millisecond))
+	log.Info("journal converted", "bytes", wal.Size(dir), "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }

@@ -2,74 +2,74 @@ package wal
 
 import (
 	"bufio"
-	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
-// A journal of an earlier format is converted once, batch by batch, into a single segment:
+// A journal of an earlier format is converted once, and in place, since a full node's disk has no room for two.
 //
-//  1. It is opened as any journal is, but keeps its format. The replay fills a draft, under a name
-//     that no release reads. If that fails, as on a full disk, nothing has changed.
-//  2. The draft is synced.
-//  3. The manifest is overwritten with one of today's format, which lists only the draft. That is
-//     one sector, so it is the single moment of the change. Until then the earlier release can still start.
-//  4. The next Open gives the draft its name, and deletes the old segments.
+//  1. Plan. The journal is opened as any is, but keeps its format. The replay converts every batch, keeps none,
+//     and notes where each piece of the output will begin. A bad batch, or too little disk, ends it here.
+//  2. Commit. The plan is synced. The manifest is then overwritten with one of today's format, which
+//     lists the segments to come. That is one sector, so it is the single moment of the change.
+//     Until then the earlier release can still start.
+//  3. Each piece is converted again, and becomes a segment. Once that is synced, its old bytes are cut off.
+//     The last piece goes first, since only the end of a file can be cut off on every file system.
+//  4. The plan is deleted. Open refuses the journal until then, and Convert goes on where it stopped.
 //
 // Step 1 records its verdict in the manifest and the witness, by the chain at which the journal ends.
 // The two files cannot change together, so the witness is left alone, and the new manifest says
-// which chain has replaced which. A crash at any point thus leaves the verdict as it was.
+// which chain its end has replaced. A crash at any point thus leaves the verdict as it was.
 
 const (
-	convertedName = "journal.converted"
-	// convertedSyncBytes bounds how much of the page cache a conversion's output takes.
-	convertedSyncBytes = 64 << 20
+	planName  = "journal.plan"
+	pieceName = "journal.piece"
+	// pieceBytes is how much of the old journal becomes one segment.
+	pieceBytes = 64 << 20
 )
-
-func outdated(found uint32) bool { return found < format }
 
 // Converter rewrites the batches of an earlier format. What it returns need only last until its next call.
 type Converter interface {
 	// Recall comes first. It may add to the last segments what their writer kept elsewhere.
 	Recall(Former) (Hearsay, error)
+	// Convert's result must follow from the State and the batch alone.
 	Convert(batch []byte) ([]byte, error)
 	// End returns a batch to follow the last, or nothing.
 	End() []byte
+	// State returns all that it remembers of the batches so far, and SetState goes back to that.
+	State() []byte
+	SetState([]byte) error
 }
 
-// Former describes a journal of an earlier format.
-type Former struct {
-	ID uint64
-	// Boot names the machine's present boot.
-	Boot uint64
-	// Abandoned says that it was last written in an earlier boot, with no witness beside it, and not all synced.
-	Abandoned bool
-	// Segment returns a segment's path.
-	Segment func(number uint64) string
+func outdated(found uint32) bool { return found < format }
+
+func (s *survey) outdated() bool { return outdated(s.format) || s.halfConverted() }
+
+func (s *survey) halfConverted() bool {
+	if outdated(s.format) || s.manifest.Former == noChain {
+		return false
+	}
+	_, err := os.Stat(filepath.Join(s.dir, planName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// Hearsay stands in for a witness, if the directory has none that can be read.
-type Hearsay struct {
-	// Appended and Synced are the chains after the last Append and the last Sync, or zero.
-	Appended, Synced uint64
-	// Copied has the journal count as a copy.
-	Copied bool
-}
-
-// Outdated reports whether dir has a journal that needs Convert.
-func Outdated(dir string) (bool, error) {
+// Outdated reports whether dir has a journal that needs Convert, and whether an earlier release could still open it.
+func Outdated(dir string) (needs, untouched bool, err error) {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return false, false, nil
 	}
 	s, err := newSurvey(dir)
-	return err == nil && outdated(s.format), err
+	if err != nil {
+		return false, false, err
+	}
+	return s.outdated(), outdated(s.format), nil
 }
 
 // Read gives each batch to read, up to the first gap or damage. It changes nothing, and takes no lock.
@@ -82,148 +82,145 @@ func Read(dir string, read func(batch []byte) error) error {
 	return s.replay(read)
 }
 
-// Convert gives today's format to a journal that is Outdated, and says what it found. The next Open finds the
-// same. Until that, the disk holds both the old batches and the new. After an error, it can be called again.
-func Convert(dir string, c Converter) (Recovery, error) {
+// Convert gives today's format to a journal that is Outdated. It returns any Problem that it found, and the
+// next Open reaches the same verdict. After an error or a crash it can be called again, and nothing is lost.
+//
+// It needs free disk for one piece, and for as much as the batches grow. It holds one batch in memory.
+func Convert(dir string, c Converter) (problem string, err error) {
 	m, err := thisMachine()
-	if err != nil {
-		return Recovery{}, fmt.Errorf("convert the journal in %s: %w", dir, err)
-	}
-	return m.convert(dir, c, (*conversion).commit)
-}
-
-// conversion is a draft in the making.
-type conversion struct {
-	Converter
-	path       string
-	file       *appender
-	out        *bufio.Writer
-	start, end position
-	frame      []byte
-	unsynced   int
-}
-
-// convert takes its last step as an argument, so that a test can stop short of it.
-func (m machine) convert(dir string, c Converter, commit func(*conversion, *Journal) error) (r Recovery, err error) {
-	start := position{Chain: rand.Uint64()}
-	v := &conversion{Converter: c, path: filepath.Join(dir, convertedName), start: start, end: start}
-	j, r, err := m.open(dir, Replayer{hearsay: v.begin, Foresee: func([]byte) {}, Replay: v.replay, Finish: v.finish})
 	if err == nil {
-		err = errors.Join(commit(v, j), j.release())
-	} else if v.file != nil {
-		err = errors.Join(err, os.Remove(v.path))
+		problem, err = conversion{machine: m, dir: dir, with: c, pieceBytes: pieceBytes, freeBytes: freeBytes, passed: func(string) error { return nil }}.run()
 	}
-	if v.file != nil {
-		err = errors.Join(err, v.file.Close())
-	}
-	return r, err
-}
-
-// begin runs under the directory's lock, and only if the journal is outdated.
-func (v *conversion) begin(old Former) (Hearsay, error) {
-	f, err := os.OpenFile(v.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
-		return Hearsay{}, err
+		err = fmt.Errorf("convert the journal in %s: %w", dir, err)
 	}
-	v.file = &appender{file: f, fd: f.Fd()}
-	v.out = bufio.NewWriterSize(v.file, 1<<20)
-	if err := write(v.out, seal(segmentMagic, format, segmentHeader{})); err != nil { // room for the real one
-		return Hearsay{}, err
-	}
-	return v.Recall(old)
+	return problem, err
 }
 
-var errNotOutdated = errors.New("it needs no conversion")
+type conversion struct {
+	machine    machine
+	dir        string
+	with       Converter
+	pieceBytes int64
+	freeBytes  func(dir string) (int64, error)
+	// passed is told of each change to the disk, so that a test can stop there.
+	passed func(step string) error
+}
 
-func (v *conversion) replay(batch []byte) (err error) {
-	if v.file == nil {
-		return errNotOutdated
+func (c conversion) path(name string) string { return filepath.Join(c.dir, name) }
+
+func (c conversion) run() (problem string, err error) {
+	_, untouched, err := Outdated(c.dir)
+	if untouched {
+		problem, err = c.planAndCommit()
 	}
-	if batch, err = v.Convert(batch); err != nil {
+	if err != nil {
+		return problem, err
+	}
+	lock, err := durable.LockDir(c.dir, dirMode)
+	if err != nil {
+		return problem, err
+	}
+	return problem, errors.Join(c.followPlan(), lock.Close())
+}
+
+func (c conversion) followPlan() error {
+	var p plan
+	text, err := os.ReadFile(c.path(planName))
+	if err != nil {
 		return err
 	}
-	if err := v.add(batch); err != nil || v.unsynced < convertedSyncBytes {
-		return err
+	if err := json.Unmarshal(text, &p); err != nil {
+		return fmt.Errorf("%s: %w", planName, err)
 	}
-	return v.sync()
-}
-
-func (v *conversion) add(batch []byte) error {
-	if len(batch) > MaxBatchBytes {
-		return fmt.Errorf("a batch of %d bytes is over the limit of %d", len(batch), MaxBatchBytes)
-	}
-	v.end = v.end.after(batch)
-	v.frame = appendFrame(v.frame[:0], batch, v.end.Chain)
-	v.unsynced += len(v.frame)
-	_, err := v.out.Write(v.frame)
-	return err
-}
-
-func (v *conversion) sync() error {
-	v.unsynced = 0
-	if err := v.out.Flush(); err != nil {
-		return err
-	}
-	return v.file.Sync()
-}
-
-func (v *conversion) finish() error {
-	if v.file == nil {
-		return errNotOutdated
-	}
-	if last := v.End(); len(last) > 0 {
-		if err := v.add(last); err != nil {
+	for i := len(p.Pieces) - 1; i >= 0; i-- {
+		if err := c.convertPiece(&p, i); err != nil {
 			return err
 		}
 	}
-	return v.sync()
-}
-
-// commit makes the draft the whole of a journal that has just been opened.
-func (v *conversion) commit(j *Journal) error {
-	number := j.number + 1
-	header := segmentHeader{ID: j.id, Number: number, Start: position{j.end.Batches, v.start.Chain}}
-	if _, err := v.file.file.WriteAt(seal(segmentMagic, format, header), 0); err != nil {
+	if err := os.Remove(c.path(planName)); err != nil {
 		return err
 	}
-	if err := errors.Join(v.file.Sync(), j.dir.Sync()); err != nil {
-		return err
-	}
-	m := j.manifest
-	m.First, m.Last, m.Synced, m.Former = number, number, j.end.Batches+v.end.Batches, j.end.Chain
-	if m.LossAt == j.end.Chain {
-		m.LossAt = v.end.Chain
-	}
-	j.format = format
-	return j.save(m, true)
+	return errors.Join(durable.Sync(c.dir), c.passed("ended"))
 }
 
-// adoptConverted gives a draft its name, if the manifest lists it.
-func adoptConverted(dir string) error {
-	var m manifest
-	found, err := readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &m)
-	if err != nil || outdated(found) || m.Former == noChain {
-		return nil //nolint:nilerr // the survey reads it again, and judges that
-	}
-	err = os.Rename(filepath.Join(dir, convertedName), filepath.Join(dir, segmentName(m.First)))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// convertPiece can be repeated at any point.
+func (c conversion) convertPiece(p *plan, i int) error {
+	piece, segment := &p.Pieces[i], c.path(segmentName(p.First+uint64(i)))
+	if _, err := os.Stat(segment); errors.Is(err, fs.ErrNotExist) {
+		if err := c.writePiece(p, i); err != nil {
+			return errors.Join(err, os.Remove(c.path(pieceName)))
+		}
+		if err := c.passed("written"); err != nil {
+			return err
+		}
+		if err := os.Rename(c.path(pieceName), segment); err != nil {
+			return err
+		}
+	} else if err != nil {
 		return err
 	}
-	return durable.Sync(dir)
+	if err := errors.Join(durable.Sync(c.dir), c.passed("named")); err != nil {
+		return err
+	}
+	old := c.path(segmentName(piece.Segment))
+	info, err := os.Stat(old)
+	if err != nil || info.Size() <= piece.From {
+		return err
+	}
+	// The sync frees the room, on a file system that would keep it until its next commit.
+	return errors.Join(os.Truncate(old, piece.From), durable.Sync(old), c.passed("cut"))
 }
 
-// hearOfFormer adds to what the witness of an outdated journal says.
-func (m machine) hearOfFormer(s *survey, heard testimony, ask func(Former) (Hearsay, error)) (testimony, error) {
-	if ask == nil {
-		return heard, ErrEarlierFormat
+var errOffPlan = errors.New("it does not convert as was planned; go on with the binary that began, or empty the directory, and the node copies its peers")
+
+func (c conversion) writePiece(p *plan, i int) (err error) {
+	piece := &p.Pieces[i]
+	f, err := os.OpenFile(c.path(pieceName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return err
 	}
-	_, err := os.Stat(filepath.Join(s.dir, witnessName))
-	changed := manifestChanged(s.dir)
-	said, err := ask(Former{
-		ID: s.manifest.ID, Boot: m.boot, Segment: s.path,
-		Abandoned: errors.Is(err, fs.ErrNotExist) && !s.manifest.Clean && !s.manifest.AlwaysSynced && changed != 0 && time.Unix(0, int64(changed)).Before(m.bootedAt),
+	segment := &appender{file: f, fd: f.Fd()}
+	defer func() { err = errors.Join(err, segment.Close()) }()
+	old, err := os.Open(c.path(segmentName(piece.Segment)))
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	if err := c.with.SetState(piece.State); err != nil {
+		return err
+	}
+
+	const bufferBytes = 1 << 20
+	out, at := bufio.NewWriterSize(segment, bufferBytes), piece.Start
+	_, _ = out.Write(seal(segmentMagic, format, segmentHeader{ID: p.ID, Number: p.First + uint64(i), Start: at})) // it fits the buffer
+	add := func(batch []byte) error {
+		at = at.after(batch)
+		return write(out, appendFrame(out.AvailableBuffer(), batch, at.Chain))
+	}
+	size := piece.To - piece.From
+	_, err = newSegmentReader(io.NewSectionReader(old, piece.From, size), size).frames(piece.Old, func(batch []byte, _ position) error {
+		batch, err := c.with.Convert(batch)
+		if err != nil {
+			return err
+		}
+		return add(batch)
 	})
-	return cmp.Or(heard, testimony{appended: said.Appended, synced: said.Synced, foreign: said.Copied}), err
+	if err == nil && i == len(p.Pieces)-1 {
+		if last := c.with.End(); len(last) > 0 {
+			err = add(last)
+		}
+	}
+	if err == nil && at != piece.End {
+		err = fmt.Errorf("%s: %w", segmentName(piece.Segment), errOffPlan)
+	}
+	if err == nil {
+		err = out.Flush()
+	}
+	if err != nil {
+		return err
+	}
+	return segment.Sync()
 }
 
 // translate has a witness from before a conversion speak of the new chain, if the replay has reached its end.

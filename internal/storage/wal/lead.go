@@ -12,6 +12,9 @@ const (
 
 // replayBehind is replay, with a second reader that shows foresee what is to come.
 func (s *survey) replayBehind(foresee func([]byte), replay func([]byte) error) error {
+	if foresee == nil {
+		return s.replay(replay)
+	}
 	scout := *s
 	scout.sought = nil
 	lead := 0

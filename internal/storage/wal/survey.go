@@ -24,6 +24,9 @@ type survey struct {
 	tail     []byte   // that file's content
 	rescued  []byte   // the frames that were replayed from it
 	end      position
+	// reading is the segment of the latest batch, or the one that it will be rescued to. Before is its position.
+	reading uint64
+	before  position
 
 	ending ending
 	why    string // for an ending other than intact
@@ -80,7 +83,7 @@ func (s *survey) stop(e ending, format string, args ...any) {
 }
 
 func (s *survey) reach(p position) {
-	s.end = p
+	s.before, s.end = s.end, p
 	if slices.Contains(s.sought, p.Chain) {
 		s.found[p.Chain] = p.Batches
 	}
@@ -144,6 +147,7 @@ func (s *survey) replaySegment(number uint64, replay func([]byte) error) (err er
 		s.stop(damaged, "%s does not follow from the segment before it", name)
 		return nil
 	}
+	s.reading = number
 	s.reach(h.Start)
 	end, err = r.frames(h.Start, func(batch []byte, after position) error {
 		s.reach(after)
