@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/archive"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -21,14 +22,13 @@ func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
 }
 
 // putEntry is put for an entry.
-func (s *Store) putEntry(e *Entry, p *plan) {
+func (s *Store) putEntry(e *Entry) {
 	var at slot
 	at.had = s.settled.Seek(&at.place, e.Hash, e.Key, &at.old)
-	history, ok := p.history.bytes(), p.holdsFor(&at.old)
-	if !ok {
-		history, ok = s.joiner.overwrite(&at.old, e)
-	}
-	if ok {
+	if history, ok := s.joiner.overwriteBy(&at.old, e); ok {
+		if invariants.Enabled {
+			s.checkOverwrite(e, history)
+		}
 		r := e.Record
 		r.History = history
 		s.replace(&at, e.Hash, e.Key, &r)

@@ -234,12 +234,18 @@ func (r Raw) entry(hash uint64) *Entry {
 	return e
 }
 
+// record leaves out the history.
+func (r Raw) record() Record {
+	return Record{Version: r.Version(), Expires: r.Expires(), Flags: r.Flags(), Packed: r.Packed(), Type: r.recordType(), Value: r.Value()}
+}
+
+func (r Raw) log() stamp.Log { return stamp.LogOf(r.Origin(), int(r.Coordinator()-1)) }
+
 func (r Raw) decode(e *Entry, hash uint64) {
 	e.From, e.Safe, e.Seq, e.Hash = r.From(), r.Safe(), r.Seq(), hash
 	e.Origin, e.Coordinator, e.Homebound, e.Lent, e.notes = r.Origin(), r.Coordinator(), r.Homebound(), false, 0
 	r.Deps(&e.Deps)
-	e.Version, e.Expires, e.Flags, e.Packed, e.Type = r.Version(), r.Expires(), r.Flags(), r.Packed(), r.recordType()
-	e.Key, e.Value, e.History = r.Key(), r.Value(), nil
+	e.Key, e.Record = r.Key(), r.record()
 	if n := r.historyBytes(); n > 0 {
 		e.History = r[len(r)-n:]
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -15,12 +16,12 @@ func bare(history []byte) bool { return len(history) == 0 || history[0]%(1<<labe
 // overwrite is join for nearly every write: a new set or delete with no revision, above
 // a record whose history has nothing but dots. It returns the history of the result,
 // which is good until the next call, or false if this is another case.
-func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
-	if len(e.History) > 0 || !e.hasOwnDot() || e.From < max(j.forgotten, 1) || old.Flags&Filled != 0 || !old.Version.Less(e.Version) {
+func (j *joiner) overwrite(old, e *Record, log stamp.Log, from stamp.Time) (history []byte, ok bool) {
+	if from < max(j.forgotten, 1) || old.Flags&Filled != 0 || !old.Version.Less(e.Version) {
 		return nil, false
 	}
 	w := historyWriter{data: j.buffer[:0], last: e.Version.Time}
-	w.time(itemOwn+uint64(e.log()), e.From)
+	w.time(itemOwn+uint64(log), from)
 	if len(old.History) > 0 {
 		var prior, beaten stamp.Dots
 		dots := &prior
@@ -57,6 +58,24 @@ func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 	}
 	j.buffer = w.data
 	return w.data, true
+}
+
+// overwriteBy is overwrite for any entry.
+func (j *joiner) overwriteBy(old *Record, e *Entry) (history []byte, ok bool) {
+	if len(e.History) > 0 || !e.hasOwnDot() {
+		return nil, false
+	}
+	return j.overwrite(old, &e.Record, e.log(), e.From)
+}
+
+// checkOverwrite holds the history with which e is about to be stored to what a search and a join give.
+func (s *Store) checkOverwrite(e *Entry, history []byte) {
+	old, _ := s.settled.Get(e.Hash, e.Key)
+	joined, added := (&joiner{forgotten: s.joiner.forgotten}).join(&old, &e.Record, e.history())
+	if !added || joined.Version != e.Version || joined.Flags != e.Flags || joined.Expires != e.Expires || !bytes.Equal(joined.History, history) {
+		invariants.Broken("%v overwrites %v of %q with the history %x, but they join as %v with %x",
+			e.Version, old.Version, string(e.Key), string(history), joined.Version, string(joined.History))
+	}
 }
 
 // Replaced reports whether others can do without e, since a settled version beats
