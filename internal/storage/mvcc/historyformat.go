@@ -285,7 +285,7 @@ type historyWriter struct {
 }
 
 func (w *historyWriter) number(label uint64, n int64) {
-	w.data = binary.AppendUvarint(w.data, uint64(n<<1^n>>63)<<labelBits|label)
+	w.data = appendItem(w.data, uint64(n<<1^n>>63)<<labelBits|label)
 }
 
 // stepTo returns how far t is from the last time, which it becomes.

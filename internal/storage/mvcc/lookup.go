@@ -29,10 +29,8 @@ var Everything = func() (v View) {
 }()
 
 // shows reports whether the view admits e's dependencies.
-func (v *View) shows(e *Entry) bool { return v.covers(&e.Deps, e.Origin, e.Homebound) }
-
-func (v *View) covers(deps *stamp.Vector, origin stamp.Region, homebound bool) bool {
-	return v.At.Covers(deps) || v.Fresh && homebound && origin == v.Region
+func (v *View) shows(e *Entry) bool {
+	return v.At.Covers(&e.Deps) || v.Fresh && e.Homebound && e.Origin == v.Region
 }
 
 // admits reports whether it admits e itself too.

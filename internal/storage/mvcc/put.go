@@ -25,7 +25,7 @@ func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
 func (s *Store) putEntry(e *Entry) {
 	var at slot
 	at.had = s.settled.Seek(&at.place, e.Hash, e.Key, &at.old)
-	if history, ok := s.joiner.overwriteBy(&at.old, e); ok {
+	if history, ok := s.joiner.overwrite(&at.old, e); ok {
 		if invariants.Enabled {
 			s.checkOverwrite(e, history)
 		}

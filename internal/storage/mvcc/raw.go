@@ -201,6 +201,22 @@ func (r Raw) Dep(region stamp.Region) stamp.Time {
 	return deps[region]
 }
 
+// within reports whether times cover the Deps.
+func (r Raw) within(times *stamp.Vector) bool {
+	if r[atBits]&isWide != 0 {
+		var deps stamp.Vector
+		r.Deps(&deps)
+		return times.Covers(&deps)
+	}
+	from, steps := r.From(), r[headBytes:]
+	for i, t := range times[:r[atRegions]] {
+		if below := le.Uint32(steps[4*i:]); from-stamp.Time(below) > t && below != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (r Raw) keyAt() int { return headBytes + 4*int(r[atRegions])<<(r[atBits]&isWide) }
 
 func (r Raw) valueAt() int { return r.keyAt() + int(le.Uint16(r[atKeyBytes:])) }
@@ -234,9 +250,16 @@ func (r Raw) entry(hash uint64) *Entry {
 	return e
 }
 
-// record leaves out the history.
-func (r Raw) record() Record {
-	return Record{Version: r.Version(), Expires: r.Expires(), Flags: r.Flags(), Packed: r.Packed(), Type: r.recordType(), Value: r.Value()}
+// read fills in a record, and returns its key.
+func (r Raw) read(record *Record) (key []byte) {
+	head, keyAt := r.place(), r.keyAt()
+	valueAt, end := keyAt+int(le.Uint16(head[atKeyBytes:])), len(r)-r.historyBytes()
+	record.Version.Time, record.Version.Rand = stamp.Time(le.Uint64(head[atVersion:])), le.Uint64(head[atVersion+8:])
+	record.Expires, record.Flags, record.Packed, record.Type = r.Expires(), r.Flags(), r.Packed(), r.recordType()
+	if record.Value, record.History = r[valueAt:end:end], nil; end < len(r) {
+		record.History = r[end:]
+	}
+	return r[keyAt:valueAt:valueAt]
 }
 
 func (r Raw) log() stamp.Log { return stamp.LogOf(r.Origin(), int(r.Coordinator()-1)) }
@@ -245,8 +268,5 @@ func (r Raw) decode(e *Entry, hash uint64) {
 	e.From, e.Safe, e.Seq, e.Hash = r.From(), r.Safe(), r.Seq(), hash
 	e.Origin, e.Coordinator, e.Homebound, e.Lent, e.notes = r.Origin(), r.Coordinator(), r.Homebound(), false, 0
 	r.Deps(&e.Deps)
-	e.Key, e.Record = r.Key(), r.record()
-	if n := r.historyBytes(); n > 0 {
-		e.History = r[len(r)-n:]
-	}
+	e.Key = r.read(&e.Record)
 }

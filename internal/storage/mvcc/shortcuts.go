@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -13,59 +12,58 @@ import (
 // bare reports whether a history has no retiming, mark or lead, which all come before its dots.
 func bare(history []byte) bool { return len(history) == 0 || history[0]%(1<<labelBits) < itemSeen }
 
-// overwrite is join for nearly every write: a new set or delete with no revision, above
-// a record whose history has nothing but dots. It returns the history of the result,
-// which is good until the next call, or false if this is another case.
-func (j *joiner) overwrite(old, e *Record, log stamp.Log, from stamp.Time) (history []byte, ok bool) {
-	if from < max(j.forgotten, 1) || old.Flags&Filled != 0 || !old.Version.Less(e.Version) {
-		return nil, false
+// appendOverwritten is join for nearly every write: a new set or delete with no revision, stamped in a
+// log, above a record whose history has nothing but dots. It appends the history of the result to dst,
+// or reports false if this is another case.
+func (j *joiner) appendOverwritten(dst []byte, old, write *Record, log stamp.Log, from stamp.Time) (_ []byte, ok bool) {
+	if from < max(j.forgotten, 1) || old.Flags&Filled != 0 || !old.Version.Less(write.Version) {
+		return dst, false
 	}
-	w := historyWriter{data: j.buffer[:0], last: e.Version.Time}
+	deletes, w := write.Flags&Dead != 0, historyWriter{data: dst, last: write.Version.Time}
 	w.time(itemOwn+uint64(log), from)
-	if len(old.History) > 0 {
-		var prior, beaten stamp.Dots
-		dots := &prior
-		for last, data := old.Version.Time, old.History; len(data) > 0; {
-			item, n := binary.Uvarint(data)
-			label, number := splitItem(item)
-			if label == itemValued && e.Flags&Dead == 0 && endsWithValued(data[n:]) {
-				break
-			}
-			if label == itemPrior && n > 0 && len(data) >= n+8 {
-				n += 8
-			} else if n <= 0 || label >= itemSeen {
-				return nil, false
-			}
-			if label >= itemBeaten { // the old write's own dots come first
-				dots = &beaten
-			}
-			last, data = stepFrom(last, number), data[n:]
-			switch {
-			case last < j.forgotten || label == itemPrior:
-			case label < itemBeaten && dots == &beaten && prior.Empty(): // the old prior write keeps its place
-				return nil, false
-			default:
-				dots.Raise(stamp.Log(label%stamp.MaxLogs), last)
-			}
-		}
-		if e.Flags&Dead != 0 && (old.Flags&Dead != 0 || prior.Empty() != (old.Version.Time < j.forgotten)) {
-			return nil, false // its history may need an itemValued
-		}
-		w.prior(old.Version, &prior)
-		w.dots(itemBeaten, &beaten)
-	} else if e.Flags&Dead != 0 && old.Version.Time >= max(j.forgotten, 1) {
-		return nil, false
+	if len(old.History) == 0 {
+		return w.data, !deletes || old.Version.Time < max(j.forgotten, 1)
 	}
-	j.buffer = w.data
+	var prior, beaten stamp.Dots
+	dots := &prior
+	for last, data := old.Version.Time, old.History; len(data) > 0; {
+		item, n := firstItem(data)
+		label, number := splitItem(item)
+		if label >= itemSeen || n <= 0 {
+			if label == itemValued && !deletes && endsWithValued(data[n:]) {
+				break
+			} else if label != itemPrior || len(data) < n+8 {
+				return dst, false
+			}
+			n += 8
+		}
+		if label >= itemBeaten { // the old write's own dots come first
+			dots = &beaten
+		}
+		last, data = stepFrom(last, number), data[n:]
+		switch {
+		case last < j.forgotten || label == itemPrior:
+		case label < itemBeaten && dots == &beaten && prior.Empty(): // the old prior write keeps its place
+			return dst, false
+		default:
+			dots.Raise(stamp.Log(label%stamp.MaxLogs), last)
+		}
+	}
+	if deletes && (old.Flags&Dead != 0 || prior.Empty() != (old.Version.Time < j.forgotten)) {
+		return dst, false // its history may need an itemValued
+	}
+	w.prior(old.Version, &prior)
+	w.dots(itemBeaten, &beaten)
 	return w.data, true
 }
 
-// overwriteBy is overwrite for any entry.
-func (j *joiner) overwriteBy(old *Record, e *Entry) (history []byte, ok bool) {
+// overwrite is appendOverwritten for any entry. The history is good until the next call.
+func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
 	if len(e.History) > 0 || !e.hasOwnDot() {
 		return nil, false
 	}
-	return j.overwrite(old, &e.Record, e.log(), e.From)
+	j.buffer, ok = j.appendOverwritten(j.buffer[:0], old, &e.Record, e.log(), e.From)
+	return j.buffer, ok
 }
 
 // checkOverwrite holds the history with which e is about to be stored to what a search and a join give.

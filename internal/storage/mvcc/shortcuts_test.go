@@ -30,7 +30,7 @@ func TestOverwriteAgreesWithJoin(t *testing.T) {
 				full.forgotten = quick.forgotten
 			}
 			joined, added := full.join(&old, &e.Record, e.history())
-			if history, ok := quick.overwriteBy(&old, e); ok {
+			if history, ok := quick.overwrite(&old, e); ok {
 				if taken++; !added || joined.Version != e.Version || joined.Flags != e.Flags || !bytes.Equal(history, joined.History) {
 					t.Fatalf("%+v over %+v gives the history %x, but joins as %+v", e, old, history, joined)
 				}
