@@ -151,6 +151,7 @@ func (s *group) expect(r stamp.Region, first int, runs ...*wire.Run) {
 		prefetch.Slice(l.lineage)
 		if len(run.Entries) > 0 {
 			prefetch.Append(l.entries)
+			s.store.ExpectLog(r, first+i)
 		}
 		for _, e := range run.Entries {
 			s.store.ExpectKey(keyspace.Hash(e.Key()))

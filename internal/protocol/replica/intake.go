@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -109,10 +108,11 @@ func (s *intake) bypassLog(r stamp.Region, j int, entries []mvcc.Raw) []mvcc.Raw
 
 // putOffPassed admits a replayed entry that can go straight to the table, and reports whether it can.
 func (s *intake) putOffPassed(logged mvcc.Raw) bool {
-	e := &s.env.decoded
-	if logged.Decode(e); !s.store.Passed(e) {
+	if !s.store.Passed(logged) {
 		return false
 	}
+	e := &s.env.decoded
+	logged.Decode(e)
 	s.passed = append(s.passed, logged)
 	s.env.Incoming += e.Bytes()
 	s.noteEntry(e)
@@ -121,18 +121,7 @@ func (s *intake) putOffPassed(logged mvcc.Raw) bool {
 
 // putPassed settles those entries.
 func (s *intake) putPassed() {
-	var room [replayTogether]mvcc.Entry
-	var entries [replayTogether]*mvcc.Entry
-	for part := range slices.Chunk(s.passed, replayTogether) {
-		for _, e := range part {
-			e.Expect()
-		}
-		for i, e := range part {
-			entries[i] = &room[i]
-			e.Decode(entries[i])
-		}
-		s.store.PutPassed(entries[:len(part)])
-	}
+	s.store.PutPassed(s.passed)
 	clear(s.passed)
 	s.passed = s.passed[:0]
 }

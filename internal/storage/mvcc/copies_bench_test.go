@@ -75,6 +75,9 @@ type (
 func (s byRaw) take(origin stamp.Region, frame []Raw) {
 	var hashes [copyFrame]uint64
 	s.ExpectFrom(origin)
+	for j := range stamp.LogsPerRegion {
+		s.ExpectLog(origin, j)
+	}
 	for i, r := range frame {
 		hashes[i] = keyspace.Hash(r.Key())
 		s.ExpectKey(hashes[i])
@@ -86,6 +89,9 @@ func (s byRaw) take(origin stamp.Region, frame []Raw) {
 
 func (s byEntry) take(origin stamp.Region, frame []Raw) {
 	s.ExpectFrom(origin)
+	for j := range stamp.LogsPerRegion {
+		s.ExpectLog(origin, j)
+	}
 	entries := make([]Entry, len(frame))
 	for i, r := range frame {
 		r.Decode(&entries[i])

@@ -287,8 +287,6 @@ func entryOf(key []byte, r *Record, e *Entry) *Entry {
 	case e == nil:
 		e = &Entry{Record: *r}
 		e.Own(key, r.Value)
-	case e.Lent:
-		e = e.Detached()
 	}
 	return e
 }

@@ -266,7 +266,7 @@ func (r Raw) log() stamp.Log { return stamp.LogOf(r.Origin(), int(r.Coordinator(
 
 func (r Raw) decode(e *Entry, hash uint64) {
 	e.From, e.Safe, e.Seq, e.Hash = r.From(), r.Safe(), r.Seq(), hash
-	e.Origin, e.Coordinator, e.Homebound, e.Lent, e.notes = r.Origin(), r.Coordinator(), r.Homebound(), false, 0
+	e.Origin, e.Coordinator, e.Homebound, e.notes = r.Origin(), r.Coordinator(), r.Homebound(), 0
 	r.Deps(&e.Deps)
 	e.Key = r.read(&e.Record)
 }
