@@ -182,8 +182,13 @@ func (c *exportCmd) read(ctx context.Context, onlySnapshot bool, begin func(time
 	if err := begin(exportDate(m, r, opts.Start.Past(), began)); err != nil {
 		return err
 	}
-	if mayHaveHoles(m, r, reports) {
+	if mayEvict(m, r, reports) {
 		opts.Uneven = m.Regions[r].Nodes
+	} else if mayHaveEvicted(reports) {
+		opts.Uneven = m.Regions[r].Nodes
+		opts.PassOver = func(why error) {
+			printWarning(fmt.Sprint("if the cluster has ever had evict, the export lacks any keys that only one node has kept from then: ", why))
+		}
 	}
 	var torn bool
 	if !c.Partial {

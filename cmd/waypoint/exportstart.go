@@ -43,11 +43,21 @@ func exportDate(m *topology.Map, r stamp.Region, past stamp.Vector, began time.T
 	return time.UnixMicro(int64(date))
 }
 
-// mayHaveHoles reports whether the replicas of region r may differ in the values that they have kept.
-// Any replica can tell that of its group, and no other node can.
-func mayHaveHoles(m *topology.Map, r stamp.Region, reports nodeReports) bool {
+// mayHaveEvicted reports whether replicas may differ in the values that they have kept. Every cluster
+// that 6069996 or an earlier release founded says so, since those kept no track of it.
+func mayHaveEvicted(reports nodeReports) bool {
 	for _, report := range reports {
-		if report != nil && (report.Evicts || report.Holes) {
+		if report != nil && report.Holes {
+			return true
+		}
+	}
+	return false
+}
+
+// mayEvict reports whether some node of region r evicts, or some group has no replica that says otherwise.
+func mayEvict(m *topology.Map, r stamp.Region, reports nodeReports) bool {
+	for _, report := range reports {
+		if report != nil && report.Evicts {
 			return true
 		}
 	}

@@ -125,10 +125,10 @@ func TestAnExportBesideEvictionsTakesNoPeersAnswer(t *testing.T) {
 		t.Error("the export ended well without reading one replica")
 	}
 
-	if !mayHaveHoles(m, r, reports) {
+	if !mayEvict(m, r, reports) {
 		t.Error("a group whose nodes are silent counts as one that has never evicted")
 	}
-	if reports[group[0].Holder.Node] = serving; mayHaveHoles(m, r, reports) {
+	if reports[group[0].Holder.Node] = serving; mayEvict(m, r, reports) {
 		t.Error("a group counts as evicting though one of its nodes says otherwise")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
@@ -84,6 +85,15 @@ func (c *cache) read(log *slog.Logger) (all states, err error) {
 		c.saved[s.Index] = s.Version
 	}
 	return all, nil
+}
+
+// CachedMap returns the map that a node last saved in dir, which it leaves as it is. It has no region if there is none.
+func CachedMap(dir, region, name string) (*topology.Map, error) {
+	all, err := newCache(dir, region, name).read(slog.New(slog.DiscardHandler))
+	if err != nil || all.named(region) == nil {
+		return new(topology.Map), err
+	}
+	return all.toMap(), nil
 }
 
 // keepCached saves newer States in the background, so that a slow disk never

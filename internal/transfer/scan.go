@@ -19,7 +19,7 @@ import (
 // hindmost moves next. So a key need be remembered only until all have passed it.
 
 // ErrNodeNeeded ends an export that cannot read one of the Uneven nodes.
-var ErrNodeNeeded = errors.New("with evict, or after an upgrade from 6069996 or earlier, an export needs every node, since each keeps different keys")
+var ErrNodeNeeded = errors.New("with evict, an export needs every node, since each keeps different keys")
 
 // shardRange is the shards from first to last.
 type shardRange struct {

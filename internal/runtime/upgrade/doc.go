@@ -11,7 +11,7 @@
 //	frames     their messages
 //	records    their records and entries
 //	fills      the histories that the first release's fills lack
-//	hints      the hints that releases up to 6069996 did not mark
+//	homes      whether the operator must first choose homes
 //	leftovers  what the first release kept in shared memory
 //
 // A release that changes the format again adds a reader of this one's.

@@ -8,7 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// A record's history and a decided value are passed on as they are. Their encodings have only grown.
+// A record's history, a decided value and a wire.Proposal are passed on as they are. Their encodings have only grown.
 
 // The bits of a stored record's flags. Its type lies above them.
 const (
@@ -35,8 +35,9 @@ func (r *reader) record() (key []byte, rec mvcc.Record) {
 	}
 	if _, commit := mvcc.MarkOfCommit(key); commit && !rec.Packed && len(rec.Value) > 0 {
 		inner := reader{data: rec.Value}
-		rec.Value = wire.EncodeChanges(list(&inner, inner.change))
-		r.require(inner.done())
+		if changes := list(&inner, inner.change); inner.done() { // no replay has refused one that is not
+			rec.Value = wire.EncodeChanges(changes)
+		}
 	}
 	return key, rec
 }

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
+// This file has what package upgrade cannot do from outside, since it takes a decoded history.
+//
 // Release 6069996 logged a change of TTL that found no value as a touch: a tombstone of version zero,
 // which shortened the values that its replica had evicted. Its journals still hold some, and a replay
 // brings those values back. So a touch deletes them, as such a change of TTL does today.
+// No conversion can do that, because a touch and its value may first meet at another replica.
 
 // oldTouch is a key's latest touch, or zero.
 type oldTouch struct {
@@ -71,5 +75,24 @@ func (w *historyWriter) touch(t oldTouch) {
 	w.data = binary.AppendVarint(append(w.data, 0, 0, 0), int64(t.had-t.made))
 	if t.evicted != 0 {
 		w.data = binary.LittleEndian.AppendUint64(append(w.data, itemTouched), t.evicted)
+	}
+}
+
+// MarkReleasedHint makes a hint of a set that was stored with a revision by release 6069996 or an earlier
+// one. Those had no itemHint, so the key's revisions must tell. A set that gave none has counted as unrevised.
+//
+// That proof is lost if an unrevised fill raced the set, or its dots were forgotten. If the record is
+// surely of such a release, it is then taken for a hint: that costs a load, and a value would stay for good.
+func MarkReleasedHint(r *Record, surelyReleased bool) {
+	if r.Flags != 0 || Decided(r) || len(r.History) == 0 || IsHint(r) {
+		return
+	}
+	h := historyOf(r)
+	made := h.own.Max()
+	mayHaveGiven := len(h.revisions) > 0 && h.revisions.latest() >= made
+	gaveNone := made != 0 && h.unrevised == made
+	if h.revision != 0 || mayHaveGiven && !gaveNone && (surelyReleased || h.unrevised < made) {
+		_, items := cutLead(r.History)
+		r.History = slices.Concat(r.History[:len(r.History)-len(items)], []byte{itemHint}, items)
 	}
 }

@@ -1,16 +1,17 @@
 package upgrade
 
 import (
-	"bytes"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
-// This is expected to fail, for a known issue: the release did not record that it had never evicted.
+// The release did not record that it had never evicted.
 func TestAnUpgradedClusterIsExportedWhileANodeIsDown(t *testing.T) {
 	dir, binary := t.TempDir(), devtest.Binary(t)
 	unzip(t, fixture{release: fourthRelease, name: "stopped"}.path(), dir)
@@ -20,12 +21,11 @@ func TestAnUpgradedClusterIsExportedWhileANodeIsDown(t *testing.T) {
 	}
 	_, err := run("fault", "--dir", dir, "kill", nodes[2].Name)
 	testutil.NoError(t, err)
-	switch out, err := run("export", "--addr", nodes[0].HTTP, filepath.Join(t.TempDir(), "backup.jsonl")); {
-	case err == nil:
-		t.Error("this passes now, so make it an ordinary test")
-	case bytes.Contains(out, []byte("evict")):
-		t.Logf("expected to fail, for a known issue: %s", out)
-	default:
-		t.Errorf("it fails in another way: %v: %s", err, out)
+	path := filepath.Join(t.TempDir(), "backup.jsonl")
+	if out, err := run("export", "--addr", nodes[0].HTTP, path); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if keys := regexp.MustCompile(`"key":"\w+:value:\d+"`).FindAll(testutil.Must(os.ReadFile(path)), -1); len(keys) != 2*keysPerKind {
+		t.Errorf("of the plain values, it has %s", keys)
 	}
 }
