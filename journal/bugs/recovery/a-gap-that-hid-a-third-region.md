@@ -3,7 +3,7 @@
 - About: hidden writes beside a group that is down
 - State: open
 - Commit: 6df116be
-- Test: `TestAGroupThatIsDownHidesNoThirdRegionsWrites`, `TestOneRegionsPartOfAGapClosesUnlessItEndsInAnothers`, `TestAReleasedGapHasOneEndForEveryRegion`
+- Test: `TestAGroupThatIsDownHidesNoThirdRegionsWrites`, `TestOneRegionsPartOfAGapClosesUnlessItEndsInAnothers`, `TestAGapOfAnEarlierReleaseHasOneEndForEveryRegion`
 
 **Found by** an independent test of the regional cut, by a model. It is fixed, but for the case at the end.
 
@@ -25,6 +25,6 @@ The last two each passed 1,000 random schedules. The last was then finished.
 
 **Cost.** A gap takes 448 more bytes in memory, and a read copies it only while it is open. Messages and journals grow only then.
 
-**Tests.** `TestAGroupThatIsDownHidesNoThirdRegionsWrites` was an expected failure, and passes. `TestOneRegionsPartOfAGapClosesUnlessItEndsInAnothers` and `TestAReleasedGapHasOneEndForEveryRegion` cover the two rules. On 18 real processes, a cut of 4 s beside a group that was down then hid 40 of 40 new writes in 2ca5181a, and none with the fix, in one run each.
+**Tests.** `TestAGroupThatIsDownHidesNoThirdRegionsWrites` was an expected failure, and passes. `TestOneRegionsPartOfAGapClosesUnlessItEndsInAnothers` and `TestAGapOfAnEarlierReleaseHasOneEndForEveryRegion` cover the two rules. On 18 real processes, a cut of 4 s beside a group that was down then hid 40 of 40 new writes in 2ca5181a, and none with the fix, in one run each.
 
 **What is left.** If p's group goes down while q is already cut off, r's writes depend on times inside p's part, and stay hidden with it. `TestAGroupThatFailsDuringACutHidesNoThirdRegionsWrites` is expected to fail.

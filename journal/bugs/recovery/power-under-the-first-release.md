@@ -3,7 +3,7 @@
 - About: an exception that covered a loss of power
 - State: replaced by [upgrading-what-cannot-be-proved](../../decisions/restarts/upgrading-what-cannot-be-proved.md)
 - Commit: 505eaa97
-- Test: `TestAReleaseThatMayHaveLostPowerDoesNotPassForKilled`, `TestALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue`
+- Test: `TestHearsayStandsInForAWitness`, `TestALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue`
 
 **Found by** reading, when [the exception](../../decisions/restarts/after-a-loss.md#can-a-loss-of-power-to-a-whole-group-hide-less) was made, and shown by a story in the simulator.
 
@@ -25,7 +25,7 @@ Files that are copied, or given another owner, between the loss of power and the
 
 ## Tests
 
-`TestAReleaseThatMayHaveLostPowerDoesNotPassForKilled` and `TestALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue`.
+`TestHearsayStandsInForAWitness` and `TestALossOfPowerUnderTheFirstReleaseShowsNoReplacedValue`.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - About: an upgrade that served a deleted row
 - State: fixed
 - Commit: 339c0724
-- Test: `TestAnUpgradedJournalSaysWhereTheOldReleaseEnded`, `TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint`, `TestOnlyItsOwnRevisionMakesAHintOfAWrite`
+- Test: `TestWhatAConversionAdds`, `TestASetThatAnEarlierReleaseStoredWithARevisionIsAHint`, `TestOnlyItsOwnRevisionMakesAHintOfAWrite`
 
 **Found by** two independent models, one testing upgrades and one checking a record of clients' calls.
 
@@ -18,7 +18,7 @@ The proof is lost if an unrevised fill raced the set, or a later change of TTL d
 An independent model testing upgrades found two `Set`s that were wrongly taken for hints, and then replaced by a load:
 
 - One that a load with a revision had raced. It is itself the key's last unrevised write, which proves that it gave none.
-- One that the new release had made, and that a node copied from a peer before its first compaction. Nothing in that journal said where the old release's part ended. A node now writes a `wire.Mixed` there as it starts (`TestAnUpgradedJournalSaysWhereTheOldReleaseEnded`).
+- One that the new release had made, and that a node copied from a peer before its first compaction. Nothing in that journal said where the old release's part ended. A node now writes a `wire.Mixed` there as it starts (`TestWhatAConversionAdds`).
 
 Judging at each read was not tried: it would decode a history for every value that is read.
 
