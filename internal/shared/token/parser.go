@@ -15,7 +15,9 @@ func (p *Parser) Parse(cluster uint32, text []byte, t *Token) (others []byte, er
 		*t = p.last
 		return nil, nil
 	}
-	*t, others, err = ParseFor(cluster, text)
+	if *t = (Token{}); t.parseOne(text) != nil { // it refuses a text that joins several
+		*t, others, err = ParseFor(cluster, text)
+	}
 	if err == nil && others == nil && len(text) <= encoding.EncodedLen(maxBytes) {
 		p.text, p.last = append(p.text[:0], text...), *t
 	}

@@ -73,7 +73,11 @@ func (t *Token) Recent() []Write { return t.recent[:t.nRecent] }
 // Wrote adds an acknowledged write to the causal past.
 func (t *Token) Wrote(w Write) {
 	t.Now = max(t.Now, w.Safe)
-	t.adopt([]Write{w})
+	if n := t.nRecent; n < MaxRecent && (n == 0 || t.recent[n-1].Safe < w.Safe) {
+		t.recent[n], t.nRecent = w, n+1
+	} else {
+		t.adopt([]Write{w})
+	}
 }
 
 // Saw raises the token by what a read depended on.
