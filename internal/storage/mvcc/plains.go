@@ -29,7 +29,7 @@ type rawHead [headBytes]byte
 
 func (r Raw) place() rawPlace { return (*rawHead)(r) }
 
-func (h *rawHead) raw() Raw { return unsafe.Slice(&h[0], le.Uint32(h[atSize:])) }
+func (h *rawHead) raw() Raw { return unsafe.Slice(&h[0], narrow(h[:], atSize)) }
 
 func (t *plains) warm(hash uint64) {
 	if t.slots != nil {

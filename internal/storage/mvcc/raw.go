@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -10,33 +9,48 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// Raw is an entry as one run of bytes, the same in a message, a log, a journal and a store. A head
-// of fixed layout is followed by the Deps, the key, the value and the history.
+// Raw is an entry as one run of bytes, the same in a message, a log, a journal and a store. It has:
 //
-// The Deps leave out the last regions that have no time. Each is given in four bytes, as its distance
-// below From or as zero for none. If one does not fit, the entry is wide, and has all in eight.
+//   - a head of fixed layout;
+//   - the version's time, and the Deps up to the last region that has any;
+//   - the expiry, if there is one;
+//   - the key and the value;
+//   - the history, if there is one, and then its size in two bytes.
+//
+// Each write crosses the network 17 times, so those times take three bytes each, as distances from
+// From. If one does not fit, the entry is wide, and has them all in eight.
 type Raw []byte
 
 // The places in the head. Numbers are little-endian.
 const (
-	atKind, atBits, atLog, atRegions = 0, 1, 2, 3
-	atSize                           = 4
-	atSeq, atFrom, atSafe            = 8, 16, 24
-	atVersion, atExpires             = 32, 48
-	atKeyBytes, atHistoryBytes       = 56, 58
-	headBytes                        = 60
+	atKind, atBits, atLog = 0, 1, 2
+	atSize, atKeyBytes    = 3, 6
+	atSeq, atFrom, atSafe = 8, 16, 24
+	atRand                = 32
+	headBytes             = 40
+
+	// longestHead is the most that comes before the key.
+	longestHead = headBytes + 8*(1+stamp.MaxRegions+1)
 )
 
 const (
-	// The kind has the record's Flags, its Type above them, and then isRare.
-	typeShift       = 2
-	isRare    uint8 = 1 << 7
+	// The kind has the record's Flags, its Type above them, and then these two.
+	typeShift, typeMask       = 2, 1<<4 - 1
+	hasHistory, isRare  uint8 = 1 << 6, 1 << 7
 
-	// The bits. isWide is the lowest, since it doubles the size of a time.
-	isWide, isPacked, isHomebound uint8 = 1 << 0, 1 << 1, 1 << 2
+	// The bits have these four, and above them the number of the Deps. hasExpiry is also the expiry's size.
+	isWide, isPacked, isHomebound, hasExpiry uint8 = 1 << 0, 1 << 1, 1 << 2, 8
+	regionsShift                                   = 4
 
 	// The Coordinator lies below the Origin.
 	originShift = 2
+
+	// A narrow time is its distance below From, or zero for a region that has none. A version
+	// may lie on either side, so its distance is from versionLead above From.
+	narrowBytes, narrowTimes = 3, 1 << 24
+	versionLead              = narrowTimes / 2
+
+	_ = uint(1<<24 - 1 - (longestHead + keyspace.MaxKeyBytes + keyspace.MaxRecordBytes + table.MaxHistoryBytes + 2)) // the size fits
 )
 
 var le = binary.LittleEndian
@@ -48,7 +62,7 @@ func rare(key []byte, historyBytes int, coordinator uint8) bool {
 
 // RawBytes returns the most that AppendRaw adds for e.
 func RawBytes(e *Entry) int {
-	return headBytes + 8*stamp.MaxRegions + len(e.Key) + len(e.Value) + len(e.History)
+	return longestHead + len(e.Key) + len(e.Value) + len(e.History) + 2
 }
 
 // AppendRaw appends e to dst as a Raw.
@@ -56,46 +70,60 @@ func AppendRaw(dst []byte, e *Entry) []byte {
 	if len(e.Key) > keyspace.MaxKeyBytes || len(e.Value) > keyspace.MaxRecordBytes || len(e.History) > table.MaxHistoryBytes {
 		panic("mvcc: an entry that no reader would take") // before it spoils a journal
 	}
-	var head [headBytes + 8*stamp.MaxRegions]byte
-	head[atKind], head[atLog] = e.Flags|uint8(e.Type)<<typeShift, uint8(e.Origin)<<originShift|e.Coordinator
-	if rare(e.Key, len(e.History), e.Coordinator) {
-		head[atKind] |= isRare
+	var head [longestHead]byte
+	kind, bits, regions := e.Flags|uint8(e.Type)<<typeShift, uint8(0), len(e.Deps)
+	for regions > 0 && e.Deps[regions-1] == 0 {
+		regions--
 	}
-	if e.Packed {
-		head[atBits] |= isPacked
-	}
-	if e.Homebound {
-		head[atBits] |= isHomebound
-	}
-	for r, t := range &e.Deps {
-		if t == 0 {
-			continue
+	farthest := uint64(e.From + versionLead - e.Version.Time)
+	le.PutUint32(head[headBytes:], uint32(farthest))
+	for r, t := range e.Deps[:regions] {
+		var below uint32
+		if t != 0 {
+			below, farthest = uint32(e.From-t), farthest|uint64(e.From-t)|uint64(e.From-t-1)
 		}
-		head[atRegions] = uint8(r + 1)
-		le.PutUint32(head[headBytes+4*r:], uint32(e.From-t))
-		if uint64(e.From-t-1) >= math.MaxUint32 {
-			head[atBits] |= isWide
+		le.PutUint32(head[headBytes+narrowBytes*(1+r):], below)
+	}
+	if farthest >= narrowTimes {
+		bits |= isWide
+		le.PutUint64(head[headBytes:], uint64(e.Version.Time))
+		for r, t := range e.Deps[:regions] {
+			le.PutUint64(head[headBytes+8*(1+r):], uint64(t))
 		}
 	}
-	for r := 0; head[atBits]&isWide != 0 && r < len(e.Deps); r++ {
-		le.PutUint64(head[headBytes+8*r:], uint64(e.Deps[r]))
-	}
+	bits |= uint8(regions)<<regionsShift | bitIf(e.Packed, isPacked) | bitIf(e.Homebound, isHomebound) | bitIf(e.Expires != 0, hasExpiry)
+	kind |= bitIf(len(e.History) > 0, hasHistory) | bitIf(rare(e.Key, len(e.History), e.Coordinator), isRare)
+	head[atKind], head[atBits], head[atLog] = kind, bits, uint8(e.Origin)<<originShift|e.Coordinator
 	keyAt := Raw(head[:]).keyAt()
-	le.PutUint32(head[atSize:], uint32(keyAt+len(e.Key)+len(e.Value)+len(e.History)))
+	if e.Expires != 0 {
+		le.PutUint64(head[keyAt-8:], uint64(e.Expires))
+	}
+	le.PutUint32(head[atSize:], uint32(keyAt+len(e.Key)+len(e.Value)+len(e.History)+2*min(len(e.History), 1)))
+	le.PutUint16(head[atKeyBytes:], uint16(len(e.Key)))
 	le.PutUint64(head[atSeq:], e.Seq)
 	le.PutUint64(head[atFrom:], uint64(e.From))
 	le.PutUint64(head[atSafe:], uint64(e.Safe))
-	le.PutUint64(head[atVersion:], uint64(e.Version.Time))
-	le.PutUint64(head[atVersion+8:], e.Version.Rand)
-	le.PutUint64(head[atExpires:], uint64(e.Expires))
-	le.PutUint16(head[atKeyBytes:], uint16(len(e.Key)))
-	le.PutUint16(head[atHistoryBytes:], uint16(len(e.History)))
-	return append(append(append(append(dst, head[:keyAt]...), e.Key...), e.Value...), e.History...)
+	le.PutUint64(head[atRand:], e.Version.Rand)
+	dst = append(append(append(dst, head[:keyAt]...), e.Key...), e.Value...)
+	if len(e.History) > 0 {
+		dst = le.AppendUint16(append(dst, e.History...), uint16(len(e.History)))
+	}
+	return dst
 }
+
+func bitIf(set bool, bit uint8) uint8 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// narrow returns the number in the three bytes from at, which must not be the first.
+func narrow(data []byte, at int) stamp.Time { return stamp.Time(le.Uint32(data[at-1:]) >> 8) }
 
 // FirstRaw returns the entry at the start of data, which AppendRaw has made or CutRaw has passed.
 func FirstRaw(data []byte) Raw {
-	size := le.Uint32(data[atSize:])
+	size := narrow(data, atSize)
 	return data[:size:size]
 }
 
@@ -104,21 +132,23 @@ func CutRaw(data []byte) (r Raw, rest []byte, ok bool) {
 	if len(data) < headBytes {
 		return nil, nil, false
 	}
-	r = data
-	size, keyAt, keyBytes := int(le.Uint32(r[atSize:])), r.keyAt(), int(le.Uint16(r[atKeyBytes:]))
-	valueBytes := size - keyAt - keyBytes - r.historyBytes()
-	if size > len(data) || valueBytes < 0 || valueBytes > keyspace.MaxRecordBytes || keyBytes > keyspace.MaxKeyBytes ||
-		r.recordType() >= table.Types || r[atBits] > isWide|isPacked|isHomebound || r.Origin() >= stamp.MaxRegions || r[atRegions] > stamp.MaxRegions ||
-		r[atKind]&isRare != 0 != rare(r.Key(), r.historyBytes(), r.Coordinator()) || !r.soundTimes() {
+	size := int(narrow(data, atSize))
+	if r = data; size > len(data) || r.regions() > stamp.MaxRegions || size < r.valueAt() {
 		return nil, nil, false
 	}
-	return data[:size:size], data[size:], true
+	r = data[:size:size]
+	valueBytes, keyBytes := r.valueEnd()-r.valueAt(), len(r.Key())
+	if valueBytes < 0 || valueBytes > keyspace.MaxRecordBytes || keyBytes > keyspace.MaxKeyBytes || r.recordType() >= table.Types || r.Origin() >= stamp.MaxRegions ||
+		r[atKind]&isRare != 0 != rare(r.Key(), r.historyBytes(), r.Coordinator()) || r[atKind]&hasHistory != 0 && r.historyBytes() == 0 || !r.soundTimes() {
+		return nil, nil, false
+	}
+	return r, data[size:], true
 }
 
 // soundTimes reports whether each time lies between zero and stamp.Never.
 func (r Raw) soundTimes() bool {
-	latest := max(le.Uint64(r[atFrom:]), le.Uint64(r[atSafe:]), le.Uint64(r[atVersion:]), le.Uint64(r[atExpires:]))
-	if r[atBits]&isWide != 0 || r.From() <= math.MaxUint32 {
+	latest := max(le.Uint64(r[atFrom:]), le.Uint64(r[atSafe:]), uint64(r.Version().Time), uint64(r.Expires()))
+	if r[atBits]&isWide != 0 || r.From() < narrowTimes {
 		var deps stamp.Vector
 		r.Deps(&deps)
 		for _, t := range &deps {
@@ -135,7 +165,7 @@ func (r Raw) Plain() bool { return r[atKind] <= Dead }
 // Flags returns the Record's.
 func (r Raw) Flags() uint8 { return r[atKind] & table.MaxFlags }
 
-func (r Raw) recordType() table.Type { return table.Type(r[atKind] &^ isRare >> typeShift) }
+func (r Raw) recordType() table.Type { return table.Type(r[atKind] >> typeShift & typeMask) }
 
 // Packed returns the Record's.
 func (r Raw) Packed() bool { return r[atBits]&isPacked != 0 }
@@ -159,7 +189,7 @@ func (r Raw) SetLog(origin stamp.Region, coordinator uint8) {
 }
 
 // Expect fetches the head of the entry, and the start of its key.
-func (r Raw) Expect() { prefetch.Slice(r[:min(len(r), 2*headBytes)]) }
+func (r Raw) Expect() { prefetch.Slice(r[:min(len(r), warmRawBytes)]) }
 
 // Seq returns the Entry's.
 func (r Raw) Seq() uint64 { return le.Uint64(r[atSeq:]) }
@@ -175,21 +205,29 @@ func (r Raw) SetSafe(t stamp.Time) { le.PutUint64(r[atSafe:], uint64(t)) }
 
 // Version returns the Record's.
 func (r Raw) Version() stamp.Version {
-	return stamp.Version{Time: stamp.Time(le.Uint64(r[atVersion:])), Rand: le.Uint64(r[atVersion+8:])}
+	if r[atBits]&isWide != 0 {
+		return stamp.Version{Time: stamp.Time(le.Uint64(r[headBytes:])), Rand: le.Uint64(r[atRand:])}
+	}
+	return stamp.Version{Time: r.From() + versionLead - narrow(r, headBytes), Rand: le.Uint64(r[atRand:])}
 }
 
 // Expires returns the Record's.
-func (r Raw) Expires() stamp.Time { return stamp.Time(le.Uint64(r[atExpires:])) }
+func (r Raw) Expires() stamp.Time {
+	// Without a branch, since entries with and without one come mixed.
+	return stamp.Time(le.Uint64(r[r.keyAt()-8:])) & -stamp.Time(r[atBits]&hasExpiry/hasExpiry)
+}
+
+func (r Raw) regions() int { return int(r[atBits] >> regionsShift) }
 
 // Deps fills in the Entry's.
 func (r Raw) Deps(deps *stamp.Vector) {
 	*deps = stamp.Vector{}
-	from, times := r.From(), r[headBytes:]
-	for i := range deps[:r[atRegions]] {
+	from := r.From()
+	for i := range deps[:r.regions()] {
 		if r[atBits]&isWide != 0 {
-			deps[i] = stamp.Time(le.Uint64(times[8*i:]))
-		} else if below := le.Uint32(times[4*i:]); below != 0 {
-			deps[i] = from - stamp.Time(below)
+			deps[i] = stamp.Time(le.Uint64(r[headBytes+8*(1+i):]))
+		} else if below := narrow(r, headBytes+narrowBytes*(1+i)); below != 0 {
+			deps[i] = from - below
 		}
 	}
 }
@@ -208,20 +246,32 @@ func (r Raw) within(times *stamp.Vector) bool {
 		r.Deps(&deps)
 		return times.Covers(&deps)
 	}
-	from, steps := r.From(), r[headBytes:]
-	for i, t := range times[:r[atRegions]] {
-		if below := le.Uint32(steps[4*i:]); from-stamp.Time(below) > t && below != 0 {
+	from := r.From()
+	for i, t := range times[:r.regions()] {
+		if below := narrow(r, headBytes+narrowBytes*(1+i)); from-below > t && below != 0 {
 			return false
 		}
 	}
 	return true
 }
 
-func (r Raw) keyAt() int { return headBytes + 4*int(r[atRegions])<<(r[atBits]&isWide) }
+func (r Raw) keyAt() int {
+	bits := r[atBits]
+	return headBytes + (1+r.regions())*int(narrowBytes+(8-narrowBytes)*(bits&isWide)) + int(bits&hasExpiry)
+}
 
 func (r Raw) valueAt() int { return r.keyAt() + int(le.Uint16(r[atKeyBytes:])) }
 
-func (r Raw) historyBytes() int { return int(le.Uint16(r[atHistoryBytes:])) }
+func (r Raw) historyBytes() int {
+	if r[atKind]&hasHistory == 0 {
+		return 0
+	}
+	return int(le.Uint16(r[len(r)-2:]))
+}
+
+func (r Raw) valueEnd() int {
+	return len(r) - r.historyBytes() - int(r[atKind]&hasHistory/(hasHistory/2))
+}
 
 // Key returns the Entry's.
 func (r Raw) Key() []byte {
@@ -231,12 +281,12 @@ func (r Raw) Key() []byte {
 
 // Value returns the Record's.
 func (r Raw) Value() []byte {
-	end := len(r) - r.historyBytes()
+	end := r.valueEnd()
 	return r[r.valueAt():end:end]
 }
 
 // Bytes returns the Entry's. It is the same in either form, since a store may turn one into the other.
-func (r Raw) Bytes() int64 { return int64(entryBytes + len(r) - r.keyAt()) }
+func (r Raw) Bytes() int64 { return int64(entryBytes + r.valueEnd() + r.historyBytes() - r.keyAt()) }
 
 // Decode fills in e, whose key, value and history then lie in r.
 func (r Raw) Decode(e *Entry) { r.decode(e, keyspace.Hash(r.Key())) }
@@ -252,12 +302,11 @@ func (r Raw) entry(hash uint64) *Entry {
 
 // read fills in a record, and returns its key.
 func (r Raw) read(record *Record) (key []byte) {
-	head, keyAt := r.place(), r.keyAt()
-	valueAt, end := keyAt+int(le.Uint16(head[atKeyBytes:])), len(r)-r.historyBytes()
-	record.Version.Time, record.Version.Rand = stamp.Time(le.Uint64(head[atVersion:])), le.Uint64(head[atVersion+8:])
+	keyAt, valueAt, end := r.keyAt(), r.valueAt(), r.valueEnd()
+	record.Version = r.Version()
 	record.Expires, record.Flags, record.Packed, record.Type = r.Expires(), r.Flags(), r.Packed(), r.recordType()
 	if record.Value, record.History = r[valueAt:end:end], nil; end < len(r) {
-		record.History = r[end:]
+		record.History = r[end : len(r)-2 : len(r)-2]
 	}
 	return r[keyAt:valueAt:valueAt]
 }
