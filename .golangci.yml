@@ -34,9 +34,9 @@ linters:
         protocol:
           files: ["${base-path}/internal/{shared,storage,auth}/**", "!$test"]
           deny: [pkg: github.com/waypoint-cache/waypoint/internal/protocol]
-        # A gateway also runs in a door, which has no replica.
+        # These see a replica only through its messages and the read rule.
         gateway:
-          files: ["${base-path}/internal/protocol/{gateway,readrule}/**", "!$test"]
+          files: ["${base-path}/internal/protocol/{gateway,readrule,usual}/**", "!$test"]
           deny: [pkg: github.com/waypoint-cache/waypoint/internal/protocol/replica]
         transport:
           files: ["${base-path}/internal/{shared,storage,auth,protocol}/**", "!$test"]

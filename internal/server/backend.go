@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -17,8 +17,8 @@ import (
 type Backend interface {
 	// Calls.
 	Submit(calls []*host.Call, more bool) (anyReady bool)
-	Spot(key []byte) (gateway.Spot, bool)
-	LocalRead(read func(gateway.Reader) (more bool))
+	Spot(key []byte) (usual.Spot, bool)
+	LocalRead(read func(*usual.Reader) (more bool))
 	Screen() host.Screen
 	Lull()
 	Send(*socket.Conn)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
@@ -68,8 +69,8 @@ func (c *plainSession) readInPlace(keys [][]byte, command []byte) (answered bool
 	if !held {
 		return false
 	}
-	read, now := gateway.LocalRead{Keys: keys, Spots: []gateway.Spot{spot}, Token: new(c.session)}, c.host.Now()
-	c.host.LocalRead(func(reader gateway.Reader) bool {
+	read, now := usual.LocalRead{Keys: keys, Spots: []usual.Spot{spot}, Token: new(c.session)}, c.host.Now()
+	c.host.LocalRead(func(reader *usual.Reader) bool {
 		answered = reader.Read(&read) && c.answerOutcome(keycmd.Call{Command: command, Now: now}, stateInPlace(&read.Values[0]), smallBytes) == 0
 		return false
 	})

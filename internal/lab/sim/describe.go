@@ -7,7 +7,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 var (
@@ -28,18 +30,26 @@ func describe(batch []byte) string {
 			return err.Error()
 		}
 		batch = rest
-		fields, _ := json.Marshal(m) // messages hold only numbers, bytes and lists
-		for blanks.Match(fields) {
-			fields = blanks.ReplaceAll(fields, nil)
+		if frame, ok := m.(*wire.Usual); ok {
+			usual.Spell(frame, func(shard keyspace.Shard, m wire.Message) { describeMessage(&text, "usual ", shard, m) })
+		} else {
+			describeMessage(&text, "", shard, m)
 		}
-		short := times.ReplaceAllStringFunc(tails.ReplaceAllString(string(fields), "]"), func(digits string) string {
-			t, _ := strconv.ParseInt(digits, 10, 64)
-			return strconv.FormatInt(t-int64(epoch), 10)
-		})
-		if text.Len() > 0 {
-			text.WriteString("\n                    ")
-		}
-		fmt.Fprintf(&text, "%s/%d %s", strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire."), shard, strings.ReplaceAll(short, `"`, ""))
 	}
 	return text.String()
+}
+
+func describeMessage(text *strings.Builder, prefix string, shard keyspace.Shard, m wire.Message) {
+	fields, _ := json.Marshal(m) // messages hold only numbers, bytes and lists
+	for blanks.Match(fields) {
+		fields = blanks.ReplaceAll(fields, nil)
+	}
+	short := times.ReplaceAllStringFunc(tails.ReplaceAllString(string(fields), "]"), func(digits string) string {
+		t, _ := strconv.ParseInt(digits, 10, 64)
+		return strconv.FormatInt(t-int64(epoch), 10)
+	})
+	if text.Len() > 0 {
+		text.WriteString("\n                    ")
+	}
+	fmt.Fprintf(text, "%s%s/%d %s", prefix, strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire."), shard, strings.ReplaceAll(short, `"`, ""))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
 // Stories of a region that dies while its scope is written. The first region is outside the
@@ -102,8 +103,13 @@ func TestAScopesOtherRegionFinishesNoWriteThatIsFinished(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
 		w.scopeBeyondOutsider()
 		w.tap = func(p *pipe, batch []byte) {
-			if p.from.region == 2 && bytes.Contains(batch, []byte("two seats")) {
-				w.failf("%v sends a value again", p.from)
+			for reader := new(wire.Reader); p.from.region == 2 && len(batch) > 0; {
+				_, m, rest, _ := reader.Next(batch)
+				// A replica may pass the other region's entries to a peer that lacks them.
+				if passed, ok := m.(*wire.Append); (!ok || passed.Origin == 2) && bytes.Contains(batch[:len(batch)-len(rest)], []byte("two seats")) {
+					w.failf("%v sends a value again", p.from)
+				}
+				batch = rest
 			}
 		}
 		w.writeScopeAtomically(1000)

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // transcript tells the messages that move a script's data. Their kinds are:
@@ -63,18 +65,24 @@ func (t *transcript) take(p *pipe, batch []byte) {
 			t.w.failf("bad frames: %v", err)
 		}
 		batch = rest
-		switch m := m.(type) {
-		case *wire.Request:
-			t.request(p, m)
-		case *wire.Reply:
-			if stages := t.asked[fmt.Sprint(p.to, m.ID)]; m.Outcome == wire.OK && len(stages) > 0 {
-				t.add("requests", "reply to "+stages[0], p, "reply")
-			}
-		case *wire.Sync:
-			t.sync(p, int(shard), m)
-		case *wire.Append:
-			t.stream(p, m)
+		t.message(p, shard, m)
+	}
+}
+
+func (t *transcript) message(p *pipe, shard keyspace.Shard, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Usual:
+		usual.Spell(m, func(shard keyspace.Shard, m wire.Message) { t.message(p, shard, m) })
+	case *wire.Request:
+		t.request(p, m)
+	case *wire.Reply:
+		if stages := t.asked[fmt.Sprint(p.to, m.ID)]; m.Outcome == wire.OK && len(stages) > 0 {
+			t.add("requests", "reply to "+stages[0], p, "reply")
 		}
+	case *wire.Sync:
+		t.sync(p, int(shard), m)
+	case *wire.Append:
+		t.stream(p, m)
 	}
 }
 
@@ -86,6 +94,12 @@ func (t *transcript) request(p *pipe, m *wire.Request) {
 	text := verb
 	for _, key := range m.Keys {
 		text += " " + t.keyName(key)
+	}
+	// A usual read gets another ID when it is hedged.
+	if what := fmt.Sprint(p.from, text); usual.IsItem(m.ID) {
+		t.asked[what] = []string{verb}
+	} else if len(t.asked[id]) == 0 {
+		t.asked[id] = t.asked[what]
 	}
 	if len(t.asked[id]) > 0 {
 		verb, text = verb+" again", text+", again"

@@ -66,7 +66,7 @@ func (w *world) judgeJoined(whole, a, b *call) {
 
 // sendRead sends a read, sometimes in parts if it has several keys.
 func (w *world) sendRead(c *call, delay stamp.Time) {
-	if len(c.keys) > 1 && !c.op.Plain && w.percent(40) {
+	if len(c.keys) > 1 && !c.op.Plain && !c.op.Each && w.percent(40) {
 		w.joinViews(c)
 	} else {
 		w.send(c, delay)

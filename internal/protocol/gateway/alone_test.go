@@ -11,6 +11,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology/topologytest"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -29,6 +30,9 @@ type bench struct {
 	reply wire.Reply
 	// inAsk is called after such an answer.
 	inAsk func()
+	// answerer makes requests of the frames, which go to askedTo.
+	answerer usual.Answerer
+	askedTo  topology.NodeID
 }
 
 func newBench(t *testing.T, holds bool) *bench {
@@ -38,6 +42,7 @@ func newBench(t *testing.T, holds bool) *bench {
 	b := &bench{holds: holds, inAsk: func() {}, reply: wire.Reply{Values: []wire.Value{{Found: true, Bytes: []byte("455")}}}}
 	b.gateway = New(Config{Env: view, Ledger: new(recovery.Ledger), Clock: b, Local: b, Network: b, Rand: rand.New(rand.NewPCG(1, 1))})
 	b.gateway.Reroute(m.Shards)
+	b.answerer.Init(b.gateway.Summary(), b)
 	for _, other := range m.Regions[0].Nodes[1:] {
 		b.gateway.LinkUp(other.ID)
 	}
@@ -59,8 +64,23 @@ func (b *bench) Ask(to topology.NodeID, _ keyspace.Shard, req *wire.Request) {
 	b.inAsk()
 }
 
+func (b *bench) SendAsks(to topology.NodeID, frame []byte) {
+	b.askedTo = to
+	b.answerer.Take(b.gateway.env.Self, frame)
+}
+
+func (*bench) Replica(keyspace.Shard) usual.Replica     { return nil }
+func (*bench) Served([]usual.Spot)                      {}
+func (*bench) SendAnswers(topology.NodeID, *wire.Usual) {}
+
+func (b *bench) Pass(_ topology.NodeID, shard keyspace.Shard, req *wire.Request) {
+	b.Ask(b.askedTo, shard, req)
+}
+
 func (b *bench) run(op *Op) {
 	b.gateway.Submit(op)
+	b.gateway.FlushAsks()
+	b.answerer.Answer()
 	for b.gateway.Proceed(); b.asked != 0; b.gateway.Proceed() {
 		from := b.asked
 		b.asked = 0

@@ -38,7 +38,7 @@ func (g *Gateway) writeWait(op *Op) stamp.Time {
 func (op *Op) transferTime() stamp.Time { return stamp.Time(op.transferBytes() / slowBytesPerMicro) }
 
 func (op *Op) transferBytes() int {
-	if op.is(reads) { // it may be brief
+	if op.is(reads) { // it may be usual
 		return op.Transfer
 	}
 	return op.Transfer + op.writeBytes
@@ -137,7 +137,6 @@ func (g *Gateway) timeout(op *Op) error {
 	if !op.started {
 		return cmp.Or(op.heldFor, errStarting)
 	}
-	g.spellOut(op)
 	if op.request.Verb == wire.Barrier {
 		return g.unpolled(op)
 	}

@@ -196,7 +196,7 @@ func (g *Gateway) overdueFar(op *Op, p *part) bool {
 	if p.to != nil {
 		trip := g.farTrip(p.to.id.Region())
 		age := g.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime()
-		if age < trip+trip/8+g.holdLimit(op)+2*g.flushGap || (op.request.Leases() || op.decides()) && age < trip+leaseAfter {
+		if age < trip+trip/8+g.holdLimit(op.timedAsWrite(p))+2*g.flushGap || (op.request.Leases() || op.decides()) && age < trip+leaseAfter {
 			return false
 		}
 		if p.to.heardAt <= p.sentAt+trip {

@@ -54,7 +54,9 @@ func (g *Gateway) answerAwaits(op *Op, waited stamp.Time) (r stamp.Region, await
 		counted = math.MaxUint8
 	}
 	for r := range past {
-		if counted&(1<<r) == 0 || floor[r] < g.env.Now-nodeview.StaleAfter || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold {
+		// A node that has just started has no floor yet, which is not one that stands still.
+		coming := floor[r] == 0 && op.decides() && g.env.Mono < g.startedAt+2*nodeview.StaleAfter
+		if counted&(1<<r) == 0 || !coming && (floor[r] < g.env.Now-nodeview.StaleAfter || max(past[r], g.env.Cut[r]) > floor[r]+nodeview.MaxHold) {
 			past[r] = 0
 		}
 	}

@@ -92,15 +92,15 @@ func TestTheNextRequestsAvoidASlowReplicaForAWhile(t *testing.T) {
 }
 
 func TestReadsOfOneKeyFindASlowReplicaAndWritesDoNot(t *testing.T) {
-	for _, brief := range []bool{true, false} {
+	for _, verb := range []wire.Verb{wire.Read, wire.Write} {
 		n, op := linked(t)
 		slow := op.parts[0].to
-		op.brief, op.request.Verb = brief, wire.Write
+		op.request.Verb = verb
 		for range 100 {
 			n.noteTrip(slow, 15*ms, op)
 		}
-		if next, _ := n.choose(0, 0); (next != slow) != brief {
-			t.Errorf("with brief %t, avoided is %t", brief, !brief)
+		if next, _ := n.choose(0, 0); (next != slow) != (verb == wire.Read) {
+			t.Errorf("with verb %d, avoided is %t", verb, next != slow)
 		}
 	}
 }

@@ -17,10 +17,8 @@ type charge struct {
 var errLargeWrites = fmt.Errorf("%w the node has too many large writes in hand; nothing was written", ErrBusy)
 
 func (l *largeWrites) release(op *Op) {
-	if !op.brief {
-		l.bytes -= op.charge.bytes
-		op.charge.bytes = 0
-	}
+	l.bytes -= op.charge.bytes
+	op.charge.bytes = 0
 }
 
 func (g *Gateway) largeBudget() int64 { return max(g.memoryLimit*largeShare/100, minLargeBudget) }

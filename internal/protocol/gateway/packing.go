@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
@@ -60,24 +61,8 @@ func (e *expansions) reset(keptBytes int) {
 	}
 }
 
-// expand reports false if a replica's values are damaged, or larger than it may send.
-func (g *Gateway) expand(room *expansions, values []wire.Value) bool {
-	total := 0
-	for i := range values {
-		if v := &values[i]; v.Packed {
-			value, err := g.packer.Expand((*[]byte)(room), v.Bytes)
-			total += len(value)
-			if err != nil || total > keyspace.MaxReadBytes {
-				return false
-			}
-			v.Bytes, v.Packed = value, false
-		}
-	}
-	return true
-}
-
 // ExpandReply leaves m with values that are good until the next call.
 func (g *Gateway) ExpandReply(m *wire.Reply) bool {
 	g.expanded.reset(pack.MaxBytes)
-	return g.expand(&g.expanded, m.Values)
+	return usual.Expand(g.packer, (*[]byte)(&g.expanded), m.Values)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -26,9 +27,8 @@ func (g *Gateway) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 	}
 	req.Read.Own = wire.Own{}
 	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
-		before := t.Cut[g.home]
-		if w, only := t.FoldKey(keyspace.Hash(keys[i])); only && w.Region == g.home {
-			req.Read.Own = wire.Own{Before: before, Log: w.Replica + 1}
+		if own := usual.FoldKey(t, keyspace.Hash(keys[i]), g.home); len(keys) == 1 {
+			req.Read.Own = own
 		}
 	}
 	req.Cut, req.Era, req.Visited = t.Cut, 0, t.Visited

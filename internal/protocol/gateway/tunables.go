@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -12,7 +13,7 @@ const ms = stamp.Millisecond
 // Safety margins. A promise rests on each of these, so none is a matter of speed alone.
 const (
 	// idLead is how long before its time a write's ID is good.
-	idLead = 250 * ms
+	idLead = usual.IDLead
 	// forgottenAfter is how long a token may name a restart that is no longer listed, and be
 	// judged by the replicas' outages alone. One start of a large region fills the list.
 	forgottenAfter = 600 * stamp.Second

@@ -22,9 +22,9 @@
 //
 // Start at parts.go, which lists the parts of a Node. Clients' calls are in package gateway.
 //
-//	joining the gateway       calls, local, localread, invain
+//	joining the gateway       calls, local, usual, localread, invain
 //	work that it is given     finisher, gathering
-//	other nodes' frames       node, intake, outbox, linking, neighbours
+//	other nodes' frames       node, outbox, linking, neighbours
 //	the regional cut          cut, cutshards, cuthold, watermarks
 //	scopes                    scopes
 //	mixed prefixes            mixed

@@ -24,10 +24,10 @@ type Node struct {
 	regionalCut // how far all of the region's shards have come
 
 	reader    wire.Reader
-	intake    intake
 	finisher  finisher
 	gathering gathering
 	localReads
+	usualFrames
 	// running says that Start has been called.
 	running bool
 }

@@ -61,19 +61,11 @@ const (
 
 // Batches.
 const (
-	// The most keys and replies of a batch whose waits for memory overlap. More would push
-	// the first out of the processor's cache.
-	heldKeys    = 16
-	heldReplies = 8
-
 	// maxBatchBytes is where the journal's frames are cut into another batch. The Metas
 	// of Start stay together, as the record of a loss must.
 	maxBatchBytes = 16 << 20
 	// idleJournalBytes is the most that is held back for a later write.
 	idleJournalBytes = 64 << 10
-
-	// minWarm is the fewest lookups that repay warming.
-	minWarm = 3
 
 	// window is how many bytes of entries may wait on a link. It is small, so that
 	// a backlog does not delay reports and replies for long.

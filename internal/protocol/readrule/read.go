@@ -18,7 +18,7 @@ import (
 // cleared since. The store has every write under its watermark, so an old one only covers fewer
 // tokens. It is of no more use once the horizon has passed its floor.
 func Read(view *nodeview.View, st *Standing, keys Versions, req *wire.Request, rd *Reading) *wire.Reply {
-	plain := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && req.Read.Load == nil && !req.Read.Versions
+	plain := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && (req.Read.Load == nil || req.Read.Load.TakesAnyValue()) && !req.Read.Versions
 	if !plain || !st.Serving || !st.Clearance.Passes(view, req) || !st.holdsKeys(view.Scopes, req) {
 		return nil
 	}
@@ -32,7 +32,7 @@ func Read(view *nodeview.View, st *Standing, keys Versions, req *wire.Request, r
 		if keyspace.Reserved(key) {
 			return nil
 		}
-		if rd.Show(Hash(req, key), key); !rd.Add(key) {
+		if k := rd.Show(Hash(req, key), key); !k.Value.Found && req.Read.Load != nil || !rd.Add(key) { // only the replica gives tickets
 			return nil
 		}
 	}

@@ -85,7 +85,7 @@ func (s *decisions) Highest(key []byte) mvcc.Record {
 func (s *decisions) Read(key []byte) *decider.Reading {
 	hash, rd, st := keyspace.Hash(key), &s.reading.Reading, &s.reading.standing
 	s.request.Verb = wire.Fresh
-	s.reads.standingFor(&s.request, st)
+	s.reads.setStanding(st)
 	if rd.Open(st, s.store, (*owner)(s.reads), &s.request) != readrule.Open {
 		return nil
 	}

@@ -35,7 +35,7 @@ func (o oneEntry) Find(uint64, []byte, *mvcc.View) (mvcc.Record, *mvcc.Entry) {
 // showEntry returns a read that has found e, whatever the watermark.
 func showEntry(s *Replica, e *mvcc.Entry, req *wire.Request) *Reading {
 	rd := new(Reading)
-	s.reads.standingFor(req, &rd.standing)
+	s.reads.setStanding(&rd.standing)
 	rd.standing.Watermark.Merge(&req.Cut)
 	rd.Open(&rd.standing, oneEntry{s.store, e}, (*owner)(&s.reads), req)
 	rd.Show(e.Hash, e.Key)

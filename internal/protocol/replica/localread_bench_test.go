@@ -15,9 +15,10 @@ func BenchmarkLocalRead(b *testing.B) {
 	s.store.Put(key, mvcc.Record{Version: stamp.Version{Time: start - stamp.Second}, Value: []byte("455")})
 	s.watermark[s.home], s.current = start, true
 	req, rd := &wire.Request{Verb: wire.Read, Keys: [][]byte{key}, Hash: keyspace.Hash(key), Cut: stamp.Vector{start}}, new(Reading)
+	s.Standing(&rd.standing)
 	b.ReportAllocs()
 	for b.Loop() {
-		if reply := s.reads.LocalRead(req, rd); reply == nil || !reply.Values[0].Found {
+		if reply := s.ReadBy(&rd.standing, req, &rd.Reading); reply == nil || !reply.Values[0].Found {
 			b.Fatalf("the reply is %+v", reply)
 		}
 	}

@@ -10,27 +10,25 @@ import (
 
 // What a replica gives the read rule.
 
-// Reading is one goroutine's room for reads.
+// Reading is the room for the replicas' own reads.
 type Reading struct {
 	readrule.Reading
 	standing readrule.Standing
 }
 
-func (s *reads) LocalRead(req *wire.Request, rd *Reading) *wire.Reply {
-	st := &rd.standing
-	s.standingFor(req, st)
-	s.addForOnlookers(st)
+func (s *reads) ReadBy(st *readrule.Standing, req *wire.Request, rd *readrule.Reading) *wire.Reply {
 	if !s.spilled.Empty() { // looking at what has spilled fills buffers, and may bring it back
 		view := s.needs(&req.Cut)
 		if view.Merge(&st.Floor); s.store.SpillMayShow(&mvcc.View{At: view}) {
 			return nil
 		}
 	}
-	return readrule.Read(&s.env.View, st, s.store, req, &rd.Reading)
+	return readrule.Read(&s.env.View, st, s.store, req, rd)
 }
 
-// addForOnlookers sets the parts of st that the replica's own reads know better.
-func (s *reads) addForOnlookers(st *readrule.Standing) {
+// Standing also sets the parts of st that the replica's own reads know better.
+func (s *reads) Standing(st *readrule.Standing) {
+	s.setStanding(st)
 	st.Serving, st.Undoubted, st.Table = s.neighbours.Serving(), s.gate.Undoubted(), topology.ScopesVersion{}
 	st.Serving = st.Serving && !s.crossings.Any() // the store does not have those
 	if s.env.Scopes != nil {
@@ -42,8 +40,8 @@ func (s *reads) addForOnlookers(st *readrule.Standing) {
 	}
 }
 
-// standingFor sets as much of st as a request needs.
-func (s *reads) standingFor(req *wire.Request, st *readrule.Standing) {
+// setStanding sets as much of st as the replica's own reads need.
+func (s *reads) setStanding(st *readrule.Standing) {
 	st.Home, st.Now, st.Watermark, st.Horizon = s.home, s.env.Now, s.watermark, s.store.Horizon
 	st.Floor, st.Floors, st.Seals = s.floor(), s.floors, s.env.Seals
 	if s.gap.Open() || st.Gap.Open() { // it is large, and nearly always empty
@@ -53,7 +51,7 @@ func (s *reads) standingFor(req *wire.Request, st *readrule.Standing) {
 	if st.Regions = s.regions; s.regions != topology.Everywhere {
 		st.NodeHorizon, st.NodeFloor = s.env.horizon, s.env.Floor()
 	}
-	if j := req.Read.Own.Log - 1; j < topology.Replicas {
+	for j := range st.Stamped {
 		st.Stamped[j] = s.local().logs[j].lastStamp()
 	}
 }

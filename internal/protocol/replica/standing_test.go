@@ -55,8 +55,7 @@ func TestAnOldStandingAnswersRightlyOrNotAtAll(t *testing.T) {
 	} {
 		s, st, got := servingReplica(), new(readrule.Standing), ""
 		s.env.Scopes = &topology.Scopes{Version: topology.ScopesVersion{Step: 1}}
-		s.reads.standingFor(new(wire.Request), st)
-		s.reads.addForOnlookers(st)
+		s.Standing(st)
 		c.since(s, st)
 		req := &wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{c.token}}
 		if reply := readrule.Read(&s.env.View, st, s.store, req, new(readrule.Reading)); reply != nil {

@@ -37,6 +37,11 @@ type LoadOptions struct {
 // Tends reports whether the read is only about a lease that its loader holds.
 func (o *LoadOptions) Tends() bool { return o.Release || o.Renew }
 
+// TakesAnyValue reports whether every value that a read shows is a hit, and is all that the load is for.
+func (o *LoadOptions) TakesAnyValue() bool {
+	return len(o.Prefix) == 0 && o.Since == 0 && o.Revision == 0 && !o.Tends() && !o.Probe && !o.Unused
+}
+
 // Accepts reports whether a live record is a hit, given its value as it was written.
 func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
 	if r.Flags&mvcc.Filled == 0 {

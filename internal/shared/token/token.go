@@ -113,6 +113,16 @@ func (t *Token) Past() stamp.Vector {
 	return past
 }
 
+// Lists reports whether the key with this hash may be among the recent writes.
+func (t *Token) Lists(hash uint64) bool {
+	for _, w := range t.Recent() {
+		if w.Tag == TagOf(hash) {
+			return true
+		}
+	}
+	return false
+}
+
 // FoldKey moves any recent write of the key with this hash into Cut, so that a
 // read of the key reflects it. It returns that write if there was just one.
 func (t *Token) FoldKey(hash uint64) (only Write, ok bool) {

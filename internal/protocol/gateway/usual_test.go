@@ -4,19 +4,21 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
-// Reset clears a brief Op field by field, so a new field of its head must be added there.
-func TestNothingOfABriefOpOutlivesReset(t *testing.T) {
-	op := &Op{Err: errors.New("refused"), Keys: [][]byte{nil}, Results: []Result{{Found: true}}}
-	op.Token.Now, op.brief = 1, true
+// Reset clears a usual Op field by field, so a new field of its head must be added there.
+func TestNothingOfAUsualOpOutlivesReset(t *testing.T) {
+	op := &Op{Err: errors.New("refused"), Load: new(wire.LoadOptions), Keys: [][]byte{nil}, Results: []Result{{Found: true}}}
+	op.Token.Now, op.short = 1, true
 	fields := reflect.ValueOf(op).Elem()
 	for field, value := range fields.Fields() {
 		if field.Name == "progress" {
 			break
 		}
 		switch {
-		case field.Name == "Kind" || field.Name == "Plain" || field.Name == "Load" || field.Name == "Done":
+		case field.Name == "Kind" || field.Name == "Plain" || field.Name == "Done":
 		case value.CanInt():
 			value.SetInt(1)
 		case value.CanUint():

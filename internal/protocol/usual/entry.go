@@ -1,0 +1,213 @@
+package usual
+
+import (
+	"math/bits"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+// Call is a read that has to ask some replica. Its gateway sets the exported fields down to
+// Loader, and the Places of its keys.
+type Call struct {
+	// Op is the gateway's.
+	Op any
+	// Token has been admitted by the Summary.
+	Token    *token.Token
+	Keys     [][]byte
+	Manner   Manner
+	MaxValue int
+	Loader   uint64
+
+	// Open has a bit for each key that has no answer yet, and Held for one that its replica keeps waiting.
+	Open, Held uint16
+	number     uint64
+	// Began is the monotonic time of Begin.
+	Began stamp.Time
+	// Past and Now are what the answers so far raise the token to.
+	Now  stamp.Time
+	Past stamp.Vector
+	// view is that of a snapshot.
+	view   view
+	Places [MaxKeys]Place
+}
+
+// Place is where a key is asked for.
+type Place struct {
+	Lane  *Lane
+	Shard keyspace.Shard
+}
+
+// Number returns the one that CallOf gives for its items.
+func (c *Call) Number() uint64 { return c.number }
+
+// View returns that of a Snapshot.
+func (c *Call) View() (cut stamp.Vector, now stamp.Time) { return c.view.cut, c.view.now }
+
+// Gateway is what an Entry needs of its own. None of these may call the Entry.
+type Gateway interface {
+	// SendAsks keeps nothing of the frame.
+	SendAsks(to *Lane, frame []byte)
+	// ExpandReply leaves a reply with no packed values, or reports false.
+	ExpandReply(m *wire.Reply) bool
+	// Show gives a call the value of one key. It keeps nothing of m.
+	Show(c *Call, key int, m *wire.Reply)
+	// End says that a call has all its values, and its new token.
+	End(c *Call)
+	// SpellOut hands over a call whose Open keys have been asked for. Late then takes the replies to those.
+	SpellOut(c *Call)
+	Late(from *Lane, m *wire.Reply)
+}
+
+// Entry holds a node's Calls.
+type Entry struct {
+	summary *Summary
+	gateway Gateway
+	// ring has the calls from oldest up to next by their numbers, and nil for those that have
+	// left. Its size is a power of two.
+	ring         []*Call
+	oldest, next uint64
+	// loaded are the lanes whose frames the next Flush may send.
+	loaded []*Lane
+	// answer is the room for one.
+	answer wire.Reply
+}
+
+// Init must come first. The seed must differ each time that the node starts, since a replica
+// may still owe replies to its last run.
+func (e *Entry) Init(summary *Summary, gateway Gateway, seed uint64) {
+	const room = 1 // bit, so that the numbers never wrap
+	e.summary, e.gateway, e.ring = summary, gateway, make([]*Call, 256)
+	e.oldest = seed>>(64-(highBits+lowBits-keyBits-room)) + 1
+	e.next, e.answer.Values = e.oldest, make([]wire.Value, 1)
+}
+
+func (e *Entry) slot(number uint64) **Call { return &e.ring[number&uint64(len(e.ring)-1)] }
+
+// call returns nil if the one with this number has left.
+func (e *Entry) call(number uint64) *Call {
+	if number-e.oldest >= e.next-e.oldest {
+		return nil
+	}
+	return *e.slot(number)
+}
+
+func (e *Entry) enter(c *Call) {
+	if e.next-e.oldest == uint64(len(e.ring)) {
+		e.ring = append(e.ring, e.ring...) // each call is in its new place, and in one that is not in use
+		for number := e.next; number < e.oldest+uint64(len(e.ring)); number++ {
+			*e.slot(number) = nil
+		}
+	}
+	c.number, c.Began, c.Open, c.Held = e.next, e.summary.Env.Mono, 1<<len(c.Keys)-1, 0
+	c.Past, c.Now = stamp.Vector{}, 0
+	*e.slot(e.next) = c
+	e.next++
+}
+
+func (e *Entry) leave(c *Call) {
+	*e.slot(c.number) = nil
+	for e.oldest != e.next && *e.slot(e.oldest) == nil {
+		e.oldest++
+	}
+}
+
+// Begin asks for a call's keys.
+func (e *Entry) Begin(c *Call) {
+	e.enter(c)
+	s, t := e.summary, c.Token
+	a := ask{manner: c.Manner, visited: t.Visited, maxValue: c.MaxValue, view: &c.view, tokenCut: &t.Cut, loader: c.Loader}
+	if c.Manner&Snapshot != 0 {
+		foldKeys(t, c.Keys)
+		s.viewOfAll(t, &c.view)
+	}
+	for i, key := range c.Keys {
+		if c.Manner&Snapshot == 0 {
+			a.own = s.viewOfKey(t, keyspace.Hash(key), &c.view)
+		}
+		l := c.Places[i].Lane
+		a.id, a.shard = uint32(c.number<<keyBits)|uint32(i), c.Places[i].Shard
+		e.open(l, c)
+		l.frame = l.header.appendAsk(l.frame, &a, key)
+	}
+}
+
+func foldKeys(t *token.Token, keys [][]byte) {
+	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
+		t.FoldKey(keyspace.Hash(keys[i]))
+	}
+}
+
+// TakeAnswers takes a frame of them, and reports whether it was well formed.
+func (e *Entry) TakeAnswers(from *Lane, frame []byte) bool {
+	var h header
+	items, ok := h.parse(frame)
+	for ok && len(items) > 0 {
+		if items, ok = h.parseAnswer(items, &e.answer); ok {
+			e.Reply(from, &e.answer)
+		}
+	}
+	e.answer.Values[0].Bytes = nil
+	return ok
+}
+
+// Reply takes one whose ID IsItem.
+func (e *Entry) Reply(from *Lane, m *wire.Reply) {
+	number, key := CallOf(m.ID)
+	c := e.call(number)
+	switch {
+	case c == nil && m.Outcome != wire.Held:
+		e.gateway.Late(from, m)
+	case c == nil, c.Open&(1<<key) == 0, c.Places[key].Lane != from:
+	case m.Outcome == wire.Held:
+		c.Held = 1 << key
+		e.spellOut(c)
+	case !simple(m) || m.Restart != c.Token.Restart || m.Values[0].Packed && !e.gateway.ExpandReply(m):
+		e.spellOut(c)
+		e.gateway.Late(from, m)
+	default:
+		e.pass(from, number)
+		e.show(c, key, m)
+	}
+}
+
+func (e *Entry) show(c *Call, key int, m *wire.Reply) {
+	c.Past.Merge(&m.Past)
+	c.Now, c.Open = max(c.Now, m.Now), c.Open&^(1<<key)
+	e.gateway.Show(c, key, m)
+	if c.Open == 0 {
+		foldKeys(c.Token, c.Keys)
+		c.Token.Saw(&c.Past, c.Now)
+		e.leave(c)
+		e.gateway.End(c)
+	}
+}
+
+func (e *Entry) spellOut(c *Call) {
+	for open := c.Open; open != 0; open &= open - 1 {
+		e.pass(c.Places[bits.TrailingZeros16(open)].Lane, c.number)
+	}
+	e.leave(c)
+	e.gateway.SpellOut(c)
+}
+
+// Sweep spells out each call that has an overdue key. It looks only at those that are so old.
+func (e *Entry) Sweep(age stamp.Time, overdue func(c *Call, key int) bool) {
+	for number := e.oldest; number < e.next; number++ {
+		c := e.call(number)
+		if c == nil {
+			continue
+		}
+		if e.summary.Env.Mono-c.Began < age {
+			return
+		}
+		for open := c.Open; open != 0; open &= open - 1 {
+			if overdue(c, bits.TrailingZeros16(open)) {
+				e.spellOut(c)
+				break
+			}
+		}
+	}
+}
