@@ -151,3 +151,28 @@ func TestOnlyAMachineThatCannotBearItsOwnPacketsSitsOutAShortStall(t *testing.T)
 		}
 	}
 }
+
+func TestAStreamToAnotherRegionKeepsToTheRelaysAndABacklogDoesNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, want       way
+		bytes, eachSweep int
+	}{
+		"a stream in long rounds":  {direct, relayed, 40 << 10, 2},
+		"a stream after a stall":   {relayed, relayed, 256 << 10, 1},
+		"a backlog in small steps": {direct, direct, 16 << 10, 8},
+		"a flood":                  {relayed, direct, 256 << 10, 3},
+	} {
+		l, _, _ := attached(t)
+		far := &path{id: topology.MakeID(self.Region()+1, 5), theirs: testSession, addr: "abroad", way: c.from, since: -retryAfter}
+		l.paths[far.id] = far
+		for range 2 {
+			for range c.eachSweep {
+				l.Send(far.id, make([]byte, c.bytes))
+			}
+			l.sweep()
+		}
+		if l.acknowledged(far, far.sent); far.way != c.want {
+			t.Errorf("%s goes by way %d", name, far.way)
+		}
+	}
+}
