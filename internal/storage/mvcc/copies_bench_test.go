@@ -168,6 +168,7 @@ func BenchmarkCopies(b *testing.B) {
 				arena = testutil.Must(slab.NewShared())
 			}
 			b.Cleanup(arena.Close)
+			arena.Lend(math.MaxInt64) // as a node with room does
 			for range copyShards {
 				shards = append(shards, as(New(arena)))
 			}

@@ -29,6 +29,13 @@ func (as Arenas) Groom(budgetBytes int) (packed bool) {
 	return packed
 }
 
+// Lend shares the bytes among them.
+func (as Arenas) Lend(bytes int64) {
+	for _, a := range as {
+		a.Lend(bytes / int64(len(as)))
+	}
+}
+
 // Close closes each.
 func (as Arenas) Close() {
 	for _, a := range as {

@@ -88,3 +88,27 @@ func TestALargeArenaStillTakesHugePages(t *testing.T) {
 		t.Errorf("with 100 GiB of addresses unused, it holds %d", got)
 	}
 }
+
+func TestHolesTakeWhatIsLentAndGiveItBack(t *testing.T) {
+	const size, blocks = 1024, 64 << 10
+	a := New()
+	defer a.Close()
+	owner, refs := a.Register(func(_, _ Ref) {}), make([]Ref, blocks)
+	for i := range refs {
+		refs[i] = a.Alloc(owner, size)
+	}
+	for _, r := range refs[:blocks/4] {
+		a.Free(r, size)
+	}
+	for _, lent := range []int64{1 << 40, 1 << 20, 0} {
+		a.Lend(lent)
+		for range 100 {
+			a.calm = 0
+			a.Groom(1 << 20)
+		}
+		want := a.live/wasteShare + wasteFloorBytes + min(lent, a.live/lentShare)
+		if waste := a.holes + a.slack; waste > want || waste < want-2<<20 {
+			t.Errorf("with %d bytes lent, %d are wasted; want nearly %d", lent, waste, want)
+		}
+	}
+}

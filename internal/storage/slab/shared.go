@@ -34,7 +34,7 @@ func Inherit(file *os.File) (*Arena, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Arena{file: file, shared: mem}, nil
+	return &Arena{file: file, shared: mem, flat: mem}, nil
 }
 
 // unmapFile forgets the memory either way; a failure costs addresses.
