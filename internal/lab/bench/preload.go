@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	// A preload keeps up to maxWriters writes in flight, and about maxBytesInFlight.
+	// A preload keeps up to maxWriters writes in flight, and about maxBytesInFlight, however long
+	// they take. If it aimed at a time, quick hosts would crowd out slow ones, and then wait for them.
+	// See journal/decisions/speed/a-fixed-window-for-preloads.md.
 	minWriters, maxWriters = 32, 1024
 	maxBytesInFlight       = 4 << 20
 	maxBranchesPerFeed     = 32
@@ -24,7 +26,7 @@ const (
 
 	// Two replicas acknowledge a write and every region must then take it, so a
 	// preload waits while some region's lag is above maxPreloadLag.
-	maxPreloadLag  = 600 * time.Millisecond
+	maxPreloadLag  = 2 * time.Second
 	lagPoll        = 100 * time.Millisecond
 	maxPreloadWait = 30 * time.Second
 )
@@ -40,7 +42,8 @@ type preloader struct {
 	*generator
 	pace    *rate.Limiter
 	written atomic.Int64
-	window  *window
+	// behind is held by whoever waits for a region to catch up.
+	behind sync.RWMutex
 }
 
 // preload writes this generator's share of the fares. Before a measured run that
@@ -82,7 +85,7 @@ func (g *generator) writeStripes(ctx context.Context, stripes []stripe, atOnce i
 		total += (g.cfg.Preload - s.first + s.stride - 1) / s.stride
 	}
 	fmt.Fprintf(g.progress, "preloading %d of %d fares with seed %d\n", total, g.cfg.Preload, g.cfg.Seed)
-	p, began := &preloader{generator: g, pace: rate.NewLimiter(rate.Inf, 1), window: newWindow()}, time.Now()
+	p, began := &preloader{generator: g, pace: rate.NewLimiter(rate.Inf, 1)}, time.Now()
 	if g.cfg.PreloadRate > 0 {
 		share := g.cfg.PreloadRate * float64(total) / float64(g.cfg.Preload)
 		p.pace = rate.NewLimiter(rate.Limit(share), int(share/100)+1)
@@ -95,11 +98,6 @@ func (g *generator) writeStripes(ctx context.Context, stripes []stripe, atOnce i
 	group, ctx := errgroup.WithContext(ctx) // ctx ends with group.Wait
 	group.SetLimit(atOnce)
 	var watchers sync.WaitGroup
-	if store, _ := g.driver.Names(); store == "valkey" {
-		p.window.size = maxWriters // its writes cross regions, so their time says nothing of its load
-	} else {
-		watchers.Go(func() { p.window.steer(ctx) })
-	}
 	watchers.Go(func() {
 		for sleep(ctx, 10*time.Second) {
 			showProgress()
@@ -125,12 +123,13 @@ func (p *preloader) write(ctx context.Context, s stripe) error {
 			return err
 		}
 		for failures := 0; ; failures++ {
-			err := p.window.do(func() error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				return s.write(key(p.names.fares, fare), &truth.Value{}, 0, report.WriteCall)
-			})
+			p.behind.RLock()
+			err := ctx.Err()
+			p.behind.RUnlock()
+			if err != nil {
+				return err
+			}
+			err = s.write(key(p.names.fares, fare), &truth.Value{}, 0, report.WriteCall)
 			if err == nil {
 				break
 			}
@@ -159,12 +158,12 @@ func (p *preloader) watchLag(ctx context.Context, region string) {
 		if !behind() {
 			continue
 		}
+		p.behind.Lock()
 		since := time.Now()
-		p.window.hold(func() {
-			for time.Since(since) < maxPreloadWait && sleep(ctx, lagPoll) && behind() {
-				continue
-			}
-		})
+		for time.Since(since) < maxPreloadWait && sleep(ctx, lagPoll) && behind() {
+			continue
+		}
+		p.behind.Unlock()
 		if time.Since(since) >= maxPreloadWait {
 			fmt.Fprintf(p.progress, "%s has been behind for %v with nothing written; no longer waiting for it\n", region, maxPreloadWait)
 			return

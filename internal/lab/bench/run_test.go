@@ -125,20 +125,18 @@ func TestGeneratorsShareAPreloadEvenly(t *testing.T) {
 	})
 }
 
-// farValkey takes writes that must cross regions.
-type farValkey struct{ *fake }
+// slowWrites takes long over each write, but any number at once.
+type slowWrites struct{ *fake }
 
-func (farValkey) Names() (string, string) { return "valkey", "fake" }
+func (f slowWrites) Connect([]clusterfile.Node) ([]driver.Cache, error) { return []driver.Cache{f}, nil }
 
-func (f farValkey) Connect([]clusterfile.Node) ([]driver.Cache, error) { return []driver.Cache{f}, nil }
-
-func (f farValkey) Put(ctx context.Context, s *driver.Session, key string, value []byte, ttl time.Duration) error {
+func (f slowWrites) Put(ctx context.Context, s *driver.Session, key string, value []byte, ttl time.Duration) error {
 	time.Sleep(150 * time.Millisecond)
 	return f.fake.Put(ctx, s, key, value, ttl)
 }
 
-func TestDistanceDoesNotThrottleValkeysPreload(t *testing.T) {
-	cfg, store := testConfig(), farValkey{&fake{}}
+func TestSlowWritesDoNotThrottleAPreload(t *testing.T) {
+	cfg, store := testConfig(), slowWrites{&fake{}}
 	cfg.Duration, cfg.Keys, cfg.Preload = 0, 10000, -1
 	target := testTarget(nil)
 	target.Dial = func() (driver.Driver, error) { return store, nil }
