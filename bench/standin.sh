@@ -68,7 +68,7 @@ PROFILE=0 everywhere preload preload
 xargs kill -USR1 <wire.pids
 failed=0
 for turn in "${!rates[@]}"; do
-	start=$((EPOCHSECONDS + WARMUP + 3)) name=$turn-at-${rates[turn]}
+	start=$((EPOCHSECONDS + WARMUP + 300 / (100 - STOLEN))) name=$turn-at-${rates[turn]}
 	[[ -z $DURING ]] || { sleep $((start - EPOCHSECONDS)) && bash -c "$DURING"; } &
 	everywhere run "$name" "$start" "${rates[turn]}" "$SECONDS_EACH" "${@:2}" || true # the table says why
 	python3 "$scripts/table.py" "$GENERATOR" results "$name" || failed=1

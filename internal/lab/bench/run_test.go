@@ -128,7 +128,9 @@ func TestGeneratorsShareAPreloadEvenly(t *testing.T) {
 // slowWrites takes long over each write, but any number at once.
 type slowWrites struct{ *fake }
 
-func (f slowWrites) Connect([]clusterfile.Node) ([]driver.Cache, error) { return []driver.Cache{f}, nil }
+func (f slowWrites) Connect([]clusterfile.Node) ([]driver.Cache, error) {
+	return []driver.Cache{f}, nil
+}
 
 func (f slowWrites) Put(ctx context.Context, s *driver.Session, key string, value []byte, ttl time.Duration) error {
 	time.Sleep(150 * time.Millisecond)

@@ -1,0 +1,114 @@
+package bench
+
+import "sync"
+
+// crew is the goroutines that run sessions. Each runs one after another, so that its stack
+// and buffers grow only once.
+//
+// Arrivals wait in line, and only one worker at a time is on its way to them. It calls the next
+// as it takes its own. So a generator that has fallen behind makes goroutines only for the
+// sessions that stay, and not for all that are due: each costs more than being turned away does.
+// The wait in line counts as latency.
+type crew struct {
+	running sync.WaitGroup
+
+	mu   sync.Mutex
+	line []arrival // line[next:] wait
+	next int
+	idle []*worker // the last is the likeliest to be in the processor's cache
+	// sessions counts those that wait or run.
+	sessions          int
+	called, dismissed bool
+}
+
+// maxIdle keeps a past overload from leaving many stacks for the collector to scan.
+const maxIdle = 2048
+
+type worker struct {
+	session
+	trip  trip
+	route route
+	call  chan struct{}
+}
+
+// assign starts a session, unless too many are under way.
+func (g *generator) assign(a arrival) bool {
+	c := &g.crew
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sessions >= g.cfg.MaxSessions {
+		return false
+	}
+	c.line, c.sessions = append(c.line, a), c.sessions+1
+	g.callWorker()
+	return true
+}
+
+// callWorker sees that one is on its way if any arrival waits. It needs the crew's lock.
+func (g *generator) callWorker() {
+	c := &g.crew
+	if c.called || len(c.line) == 0 {
+		return
+	}
+	c.called = true
+	if last := len(c.idle) - 1; last >= 0 {
+		c.idle[last].call <- struct{}{}
+		c.idle = c.idle[:last]
+	} else {
+		c.running.Go((&worker{session: session{g: g}, call: make(chan struct{}, 1)}).work)
+	}
+}
+
+func (w *worker) work() {
+	for a, ok := w.take(true); ok; a, ok = w.take(false) {
+		w.restart(a.region, a.id)
+		switch a.kind {
+		case hotSession:
+			w.callHotKey(a.due)
+		case probeSession:
+			w.sendProbe(a.id)
+		default:
+			w.beginTrip(a.id, a.kind == bookingSession, a.due)
+		}
+	}
+}
+
+// take waits for the worker's next session, or reports that it should end. Unless it has just
+// been called, it has finished one.
+func (w *worker) take(called bool) (a arrival, ok bool) {
+	c := &w.g.crew
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if called {
+		c.called = false
+	} else {
+		c.sessions--
+	}
+	for len(c.line) == 0 {
+		if c.dismissed || len(c.idle) >= maxIdle {
+			return a, false
+		}
+		c.idle = append(c.idle, w)
+		c.mu.Unlock()
+		_, called = <-w.call
+		c.mu.Lock()
+		c.called = c.called && !called
+	}
+	a = c.line[c.next]
+	if c.next++; 2*c.next >= len(c.line) {
+		c.line, c.next = c.line[:copy(c.line, c.line[c.next:])], 0
+	}
+	w.g.callWorker()
+	return a, true
+}
+
+// dismiss waits for the sessions under way. It must follow the last assign.
+func (c *crew) dismiss() {
+	c.mu.Lock()
+	for _, w := range c.idle {
+		close(w.call)
+	}
+	c.idle, c.dismissed = nil, true
+	c.mu.Unlock()
+	c.running.Wait()
+}
