@@ -73,6 +73,12 @@ func (t *transcript) message(p *pipe, shard keyspace.Shard, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Usual:
 		usual.Spell(m, func(shard keyspace.Shard, m wire.Message) { t.message(p, shard, m) })
+	case *wire.UsualWrite:
+		var req wire.Request
+		m.SpellOut(&req)
+		t.request(p, &req)
+	case *wire.Ack:
+		t.message(p, shard, new(m.Reply()))
 	case *wire.Request:
 		t.request(p, m)
 	case *wire.Reply:

@@ -28,6 +28,7 @@ type bench struct {
 	// asked is the other node that reply is to come from, or zero.
 	asked topology.NodeID
 	reply wire.Reply
+	write wire.Request
 	// inAsk is called after such an answer.
 	inAsk func()
 	// answerer makes requests of the frames, which go to askedTo.
@@ -62,6 +63,11 @@ func (b *bench) Ask(to topology.NodeID, _ keyspace.Shard, req *wire.Request) {
 	}
 	b.gateway.Reply(to, &b.reply)
 	b.inAsk()
+}
+
+func (b *bench) Write(to topology.NodeID, shard keyspace.Shard, m *wire.UsualWrite) {
+	m.SpellOut(&b.write)
+	b.Ask(to, shard, &b.write)
 }
 
 func (b *bench) SendAsks(to topology.NodeID, frame []byte) {

@@ -35,17 +35,24 @@ func (b *backlog) endsAt() stamp.Time {
 	return b.movedAt + min(stamp.Time(max(int64(b.sent-b.answered)-shortBacklog, 0))*writeMicros, maxBusySilence)
 }
 
-// noteSent takes a part that is about to go to a replica.
-func (g *Gateway) noteSent(op *Op, p *part, to *peer) {
-	if op.request.Verb != wire.Write {
-		return
-	}
-	b := &to.backlog
+// add returns a new write's place, and when the node should have answered it.
+func (b *backlog) add(now stamp.Time) (number uint32, till stamp.Time) {
 	if b.sent == b.answered {
-		b.movedAt = g.env.Mono
+		b.movedAt = now
 	}
 	b.sent++
-	p.number, p.queuedTill = b.sent, b.endsAt()
+	return b.sent, b.endsAt()
+}
+
+func (b *backlog) answer(number uint32, now stamp.Time) {
+	b.answered, b.movedAt = b.sent-min(b.sent-b.answered, b.sent-number), now
+}
+
+// noteSent takes a part that is about to go to a replica.
+func (g *Gateway) noteSent(op *Op, p *part, to *peer) {
+	if op.request.Verb == wire.Write {
+		p.number, p.queuedTill = to.backlog.add(g.env.Mono)
+	}
 }
 
 // busyTill returns when a part's group should be through its backlogs. Its replicas copy each other's
@@ -75,7 +82,7 @@ func (g *Gateway) allowForBacklog(op *Op, p *part) {
 
 // noteAnswer takes a reply from the node that a part was last sent to.
 func (g *Gateway) noteAnswer(p *part) {
-	if b := &p.to.backlog; p.queuedTill != 0 {
-		b.answered, b.movedAt = b.sent-min(b.sent-b.answered, b.sent-p.number), g.env.Mono
+	if p.queuedTill != 0 {
+		p.to.backlog.answer(p.number, g.env.Mono)
 	}
 }

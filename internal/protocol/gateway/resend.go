@@ -56,15 +56,20 @@ func (g *Gateway) askAgain(op *Op) error {
 	return ErrResend
 }
 
-// resentAt returns when a write came, if that was in answer to askAgain, and otherwise zero. One that
-// waited in a pause, or that came on another connection just then, may only be a second delayed copy.
-func (g *Gateway) resentAt(op *Op) stamp.Time {
+// askedAgain reports whether the node has asked for a write again.
+func (g *Gateway) askedAgain(id stamp.Version) (a asked, found bool) {
 	r := &g.resends
 	if r.newer == nil || g.env.Mono-r.lastAt > g.env.Tuning.Grace { // all their IDs have lapsed
 		r.newer, r.older = nil, nil
-		return 0
+		return a, false
 	}
-	a, found := r.find(op.ID)
+	return r.find(id)
+}
+
+// resentAt returns when a write came, if that was in answer to askAgain, and otherwise zero. One that
+// waited in a pause, or that came on another connection just then, may only be a second delayed copy.
+func (g *Gateway) resentAt(op *Op) stamp.Time {
+	a, found := g.askedAgain(op.ID)
 	if found && a.line != lineOf(op).number {
 		a.at += nodeview.ReadWait
 	}

@@ -115,7 +115,14 @@ func (w *write) versionByID() stamp.Version {
 	case w.FixedVersion:
 		return w.messageVersion()
 	}
-	return stamp.Version{Time: max(w.ID.Time, w.sentNow+aboveToken), Rand: w.ID.Rand + w.digest}
+	version := w.versionAbove(w.sentNow)
+	version.Rand += w.digest
+	return version
+}
+
+// versionAbove returns the Op's ID, raised above the time of the token that came with it.
+func (op *Op) versionAbove(sentNow stamp.Time) stamp.Version {
+	return stamp.Version{Time: max(op.ID.Time, sentNow+aboveToken), Rand: op.ID.Rand}
 }
 
 // fixVersion readies a write's first copy, or ends the Op and reports false. One without an ID gets its version now.

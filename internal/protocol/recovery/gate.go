@@ -70,6 +70,14 @@ func (g *Gate) Check(req *wire.Request) Verdict {
 	return Serve
 }
 
+// Untroubled reports whether Check serves every write of an era whose key has lost nothing in a former scope,
+// and NoteDependent has nothing to note of one.
+func (g *Gate) Untroubled(era stamp.Time) bool {
+	restarts := &g.ledger.Restarts
+	return g.lossy|g.refusing|g.view.Sealed == 0 && !g.Doubts.Impugned && !g.Doubts.Provisional && !g.Doubts.Auditing() &&
+		restarts.Destroyed.regions == 0 && era >= restarts.Restarts.Last()
+}
+
 // LimitSnapshot lowers how far a snapshot at cut claims to hold, so that no client joins
 // it with one that shows what this shard lacks.
 func (g *Gate) LimitSnapshot(cut, until *stamp.Vector) {

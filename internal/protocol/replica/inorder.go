@@ -59,7 +59,7 @@ func (s *writes) markedAt(req *wire.Request, e *mvcc.Entry) stamp.Time {
 	if home == s.home && s.crossings.Latest() == 0 { // no result is to overrule it
 		return 0
 	}
-	return s.store.FirstMarked(e.Hash, e.Key, e.Version).DatesDelete(home)
+	return s.store.FirstMarked(keyspace.Hash(e.Key), e.Key, e.Version).DatesDelete(home)
 }
 
 // mayLackResults reports whether the group is known to decide, or the replica would not have heard of that.

@@ -119,6 +119,11 @@ func (s *Scopes) LeavesOut(r stamp.Region, key []byte) bool {
 // Fences reports whether calls on a key are refused for now.
 func (s *Scopes) Fences(key []byte) bool { return s != nil && s.Fenced && s.Change.Covers(key) }
 
+// WritesAsUsual reports whether nothing in the table bears on a write of a key to a shard of these regions.
+func (s *Scopes) WritesAsUsual(key []byte, regions RegionSet) bool {
+	return s == nil || s.Of(key) == regions && !s.Fences(key) && len(s.Losses) == 0 && len(s.Homes.List) == 0
+}
+
 // Changing reports whether a change is under way.
 func (s *Scopes) Changing() bool { return s != nil && s.Change != Scope{} }
 

@@ -39,6 +39,7 @@ func TestADictionaryGoesOnceAheadOfItsValues(t *testing.T) {
 	for _, m := range []Message{
 		&State{Records: []KeyRecord{commit}},
 		&Logged{Run: run}, &frozen, reread, &State{Records: []KeyRecord{{Record: record}}},
+		&UsualWrite{Packed: true, Value: record.Value},
 		&Request{Verb: Write, Keys: [][]byte{nil}, Write: WriteArgs{Record: record}}, &Reply{Values: []Value{{Found: true, Packed: true, Bytes: record.Value}}},
 	} {
 		w.Begin(sender)
