@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"fmt"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -27,4 +29,21 @@ func (s *story) writeCrossings(phase string) {
 			return want.check(s.east, want.Token+"."+arrived) != nil || want.check(s.west, want.Token+"."+arrived) != nil
 		})
 	})
+}
+
+// The story depends on timing, so archives that are made again could lack what they are for.
+func TestTheSixthReleasesJournalsHoldWhatItAdded(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"stopped", "killed"} {
+		dir := t.TempDir()
+		if unzip(t, fixture{release: sixthRelease, name: name}.path(), dir); name == "killed" {
+			checkOnlyTailsHold(t, dir, fmt.Sprint(lastPrefix, ":document:", keysPerKind-1))
+		}
+		found := readJournals(t, journalsIn(t, dir)...)
+		for _, frame := range []string{"Crossed", "Dictionary", "Scopes", "Mixed", "State"} {
+			if !found.frames[frame] {
+				t.Errorf("%s has no %s that says anything", name, frame)
+			}
+		}
+	}
 }

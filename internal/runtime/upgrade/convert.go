@@ -15,7 +15,11 @@ import (
 // Batches converts the batches of one journal, which it must be given in order. It remembers a few
 // bytes for each shard, and nothing for a key.
 type Batches struct {
+	in  reader
 	out wire.Writer
+	// raws and rawBytes have the last run's entries.
+	raws     []mvcc.Raw
+	rawBytes []byte
 	state
 }
 
@@ -46,7 +50,7 @@ func NewBatches(cluster *topology.Map) *Batches {
 
 // Convert returns a batch in today's format, which is good until the next call.
 func (b *Batches) Convert(batch []byte) ([]byte, error) {
-	err := eachFrame(batch, b.put)
+	err := b.in.eachFrame(batch, b.put)
 	return b.out.Take(), err
 }
 
@@ -77,7 +81,13 @@ func (b *Batches) put(shard keyspace.Shard, frame any) {
 	switch m := frame.(type) {
 	case *logged:
 		b.MendEntries(m.entries)
-		frame = &wire.Logged{Origin: m.origin, Log: m.log, Run: wire.RunOf(m.prev, m.last, m.entries...)}
+		b.raws, b.rawBytes = b.raws[:0], b.rawBytes[:0]
+		for _, e := range m.entries {
+			start := len(b.rawBytes)
+			b.rawBytes = mvcc.AppendRaw(b.rawBytes, e)
+			b.raws = append(b.raws, b.rawBytes[start:])
+		}
+		frame = &wire.Logged{Origin: m.origin, Log: m.log, Run: wire.Run{Prev: m.prev, Last: m.last, Entries: b.raws}}
 	case *wire.State:
 		b.MendState(m)
 	case *meta:

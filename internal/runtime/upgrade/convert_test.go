@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 )
 
 // converted puts each frame through a Batches of its own, which has only the last one's State. It lists what comes out.
@@ -76,4 +78,36 @@ func TestOnlyTheFirstReleaseLosesDependenciesOnNoRegion(t *testing.T) {
 	if a, b := first.entries[0].Deps, later.entries[0].Deps; a != (stamp.Vector{3, 4}) || b != (stamp.Vector{3, 4, 5}) {
 		t.Errorf("they depend on %v and %v", a, b)
 	}
+}
+
+// weigher notes the most memory that is in use at every hundredth batch.
+type weigher struct {
+	*leftovers
+	*Batches
+	batches int
+	most    uint64
+}
+
+func liveBytes() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+func (w *weigher) Convert(batch []byte) ([]byte, error) {
+	if w.batches++; w.batches%100 == 0 {
+		w.most = max(w.most, liveBytes())
+	}
+	return w.Batches.Convert(batch)
+}
+
+func TestALongJournalIsConvertedInLittleMemory(t *testing.T) {
+	const batches, mostBytes = 800, 4 << 20
+	dir := oldJournal(t, slices.Repeat([][]byte{oldSets(100, 1000)}, batches)...)
+	before, w := liveBytes(), &weigher{leftovers: &leftovers{shared: t.TempDir()}, Batches: NewBatches(new(topology.Map))}
+	if _, err := wal.Convert(dir, w); err != nil || w.batches != 2*batches || w.most > before+mostBytes {
+		t.Errorf("%d batches took %d bytes: %v", w.batches, w.most-before, err)
+	}
+	expectUpgrade(t, dir, w.shared, false, batches)
 }

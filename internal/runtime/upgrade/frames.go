@@ -58,8 +58,8 @@ var bodies = [math.MaxUint8 + 1]func(*reader) any{
 	},
 }
 
-// eachFrame gives a batch's frames to take. They point into the batch.
-func eachFrame(batch []byte, take func(shard keyspace.Shard, frame any)) error {
+// eachFrame gives a batch's frames to take. Each points into the batch, and is good only during the call.
+func (r *reader) eachFrame(batch []byte, take func(shard keyspace.Shard, frame any)) error {
 	for len(batch) > 0 {
 		if len(batch) < frameHeadBytes {
 			return errMalformed
@@ -68,8 +68,8 @@ func eachFrame(batch []byte, take func(shard keyspace.Shard, frame any)) error {
 		if batch = batch[frameHeadBytes:]; bodies[kind] == nil || size > len(batch) {
 			return fmt.Errorf("%w: kind %d, %d bytes", errMalformed, kind, size)
 		}
-		r := reader{data: batch[:size]}
-		frame := bodies[kind](&r)
+		*r = reader{data: batch[:size], spare: r.spare}
+		frame := bodies[kind](r)
 		if !r.done() {
 			return fmt.Errorf("%w: %T", errMalformed, frame)
 		}

@@ -53,7 +53,7 @@ func TestEveryFieldIsReadAsTheReleaseReadIt(t *testing.T) {
 	for i, s := range samples(t) {
 		kinds[s.Frame[0]] = true
 		var got any
-		testutil.NoError(t, eachFrame(s.Frame, func(_ keyspace.Shard, frame any) { got = frame }))
+		testutil.NoError(t, new(reader).eachFrame(s.Frame, func(_ keyspace.Shard, frame any) { got = frame }))
 		var entries []*mvcc.Entry
 		switch m := got.(type) {
 		case *meta:
@@ -123,7 +123,7 @@ func TestTheHomesInAJournalOf2ca5181aOpen(t *testing.T) {
 	frame, _ := hex.DecodeString("1b000046000000000000000000000e030113010865753a636172743a06020003000000000000010365753a0008" +
 		"0000000000000000000000000000000000000000000000000000000000000000")
 	var got *topology.Scopes
-	testutil.NoError(t, eachFrame(frame, func(_ keyspace.Shard, m any) { got = m.(*wire.Scopes).Table }))
+	testutil.NoError(t, new(reader).eachFrame(frame, func(_ keyspace.Shard, m any) { got = m.(*wire.Scopes).Table }))
 	rule := topology.Home{Set: 6, Prefix: "eu:cart:", Region: 2, Waits: topology.Waits{Since: [stamp.MaxRegions]uint64{1: 3}}}
 	want := topology.Homes{Epoch: 3, List: []topology.Home{rule}, Resumed: stamp.Vector{9}}
 	if !reflect.DeepEqual(got.Homes, want) || got.Losses[0].At != 5 {

@@ -44,7 +44,8 @@ func CheckHomes(ctx context.Context, dir string, cluster *topology.Map) error {
 		return err
 	}
 	s := decisions{cluster: cluster, table: new(cluster.Scopes.Current()), writes: map[string]int{}}
-	err := wal.Read(dir, func(batch []byte) error { return cmp.Or(ctx.Err(), eachFrame(batch, s.add)) })
+	var in reader
+	err := wal.Read(dir, func(batch []byte) error { return cmp.Or(ctx.Err(), in.eachFrame(batch, s.add)) })
 	partly := ctx.Err() != nil && errors.Is(err, ctx.Err())
 	switch {
 	case err != nil && !partly:
@@ -106,7 +107,7 @@ func (s *decisions) addRecord(key []byte, r *mvcc.Record) {
 func (s *decisions) advice(partly bool) string {
 	var b strings.Builder
 	for _, rule := range s.table.Homes.List {
-		fmt.Fprintf(&b, "This home stays: %s\n", s.cluster.DescribeHome(rule))
+		fmt.Fprintf(&b, "This home stays: %s, in %s.\n", s.cluster.DescribeHome(rule), s.cluster.Names(1<<rule.Region))
 	}
 	prefixes := slices.SortedFunc(maps.Keys(s.writes), func(a, b string) int { return cmp.Or(s.writes[b]-s.writes[a], cmp.Compare(a, b)) })
 	if len(prefixes) > 0 {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // The sizes that formats 1 and 2 take for granted.
@@ -19,6 +20,9 @@ type reader struct {
 	// last is the previous time in the frame, which the next is relative to.
 	last stamp.Time
 	bad  bool
+	// spare has the entries of every frame, which has used so many.
+	spare []*mvcc.Entry
+	used  int
 }
 
 func (r *reader) require(ok bool) {

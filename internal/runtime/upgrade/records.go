@@ -64,7 +64,12 @@ func (r *reader) change() (ch wire.Change) {
 
 // entry reads one that follows position prev of its log.
 func (r *reader) entry(prev uint64) *mvcc.Entry {
-	e := &mvcc.Entry{Seq: prev + r.uint(), Origin: r.region()}
+	if r.used == len(r.spare) {
+		r.spare = append(r.spare, new(mvcc.Entry))
+	}
+	e := r.spare[r.used]
+	r.used++
+	*e = mvcc.Entry{Seq: prev + r.uint(), Origin: r.region()}
 	marks := r.below(1 << 3)
 	e.Homebound, e.Coordinator = marks&1 != 0, uint8(marks>>1)
 	e.From, e.Safe, e.Deps = r.time(), r.time(), r.vector()

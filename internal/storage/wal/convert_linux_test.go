@@ -18,7 +18,7 @@ func TestAConversionNeedsNoRoomForASecondJournalAndOutlastsAFullDisk(t *testing.
 	const batches, batchBytes = 200, 100 << 10
 	for steps, last := 1, "none"; last != ""; steps += 1 + steps/6 {
 		disk, r := t.TempDir(), newRig(t)
-		if syscall.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprint("size=", batches*batchBytes*11/10)) != nil {
+		if syscall.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprint("size=", batches*batchBytes*11/10+2*tailBytes)) != nil {
 			t.Skip("this needs root")
 		}
 		r.kill()

@@ -141,7 +141,8 @@ func (p *planner) finish() error {
 			return err
 		}
 	}
-	const slackBytes, mib = 1 << 20, 1 << 20 // for the plan, the tail, and the ends of blocks
+	const mib = 1 << 20
+	const slackBytes = tailBytes + mib // for the plan too, and the ends of blocks
 	var grown, needed int64
 	for _, piece := range slices.Backward(p.pieces) {
 		needed = max(needed, grown+piece.Bytes+slackBytes)
