@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -26,13 +27,13 @@ func TestOnlySeveralRegionsThatHaveDecidedMustChooseHomes(t *testing.T) {
 	t.Parallel()
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	expect := func(ctx context.Context, what, journal string, cluster *topology.Map, want error) error {
+	expect := func(ctx context.Context, what, journal string, cluster *topology.Map, want error) string {
 		t.Helper()
 		err := upgrade.CheckHomes(ctx, journal, cluster)
 		if !errors.Is(err, want) {
 			t.Fatalf("%s: got %v, want %v", what, err, want)
 		}
-		return err
+		return fmt.Sprint(err)
 	}
 
 	journal, cluster := firstNode(t, fourthRelease, kindsName)
@@ -45,7 +46,7 @@ func TestOnlySeveralRegionsThatHaveDecidedMustChooseHomes(t *testing.T) {
 	expect(t.Context(), "with one region left", journal, cluster, nil)
 
 	journal, cluster = firstNode(t, sixthRelease, "killed")
-	said := expect(t.Context(), "with a home", journal, cluster, upgrade.ErrChooseHomes).Error()
+	said := expect(t.Context(), "with a home", journal, cluster, upgrade.ErrChooseHomes)
 	t.Log(said)
 	for text, want := range map[string]bool{
 		"set 'checkpoint:' us-east": true, "set 'tail:' us-east": true, "set 'east:' us-east": true, westPrefix: true,

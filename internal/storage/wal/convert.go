@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
@@ -133,7 +134,7 @@ func (c conversion) followPlan() error {
 	if err := json.Unmarshal(text, &p); err != nil {
 		return fmt.Errorf("%s: %w", planName, err)
 	}
-	for i := len(p.Pieces) - 1; i >= 0; i-- {
+	for i := range slices.Backward(p.Pieces) {
 		if err := c.convertPiece(&p, i); err != nil {
 			return err
 		}

@@ -26,8 +26,6 @@ type segmentReader struct {
 	size  int64
 	good  int64 // bytes that have been found sound
 	batch []byte
-	// format is the header's.
-	format uint32
 }
 
 func newSegmentReader(in io.Reader, size int64) *segmentReader {
@@ -40,7 +38,7 @@ func (r *segmentReader) header() (h segmentHeader, end ending, err error) {
 	if err != nil {
 		return h, damaged, err
 	}
-	n, found, err := unseal(b, segmentMagic, &h)
+	n, _, err := unseal(b, segmentMagic, &h)
 	switch {
 	case errors.Is(err, errBadEnvelope) && len(b) < len(seal(segmentMagic, format, h)):
 		return h, torn, nil
@@ -50,7 +48,7 @@ func (r *segmentReader) header() (h segmentHeader, end ending, err error) {
 	case err != nil:
 		return h, damaged, err
 	}
-	r.good, r.format = int64(n), found
+	r.good = int64(n)
 	_, err = r.in.Discard(n)
 	return h, intact, err
 }

@@ -137,7 +137,7 @@ func (s *survey) replaySegment(number uint64, replay func([]byte) error) (err er
 	case end != intact:
 		s.stop(end, "%s has no readable header", name)
 		return nil
-	case h.ID != s.manifest.ID || h.Number != number || outdated(r.format) != outdated(s.format):
+	case h.ID != s.manifest.ID || h.Number != number:
 		s.stop(damaged, "%s does not belong to this journal", name)
 		return nil
 	case s.sound > 0 && h.Start.Batches > s.end.Batches:
