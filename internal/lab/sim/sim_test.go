@@ -27,6 +27,7 @@ func TestSchedules(t *testing.T) {
 		"schedules: outage", "schedules: partition", "node: repairs", "node: state copies", "node: snapshot retries",
 		"refused: OOM", "node: evictions", "fault: region retired", "rounds begun", "rounds ended", "forged tokens", "values found secure",
 		"pins", "marks resolved", "stamps", "writes with a message's ID", "fault: crash", "restarts that kept the memory",
+		"images written", "images loaded",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("%d schedules had no %q", seeds, what)

@@ -11,6 +11,7 @@ type Output struct {
 	Journal  wire.Writer
 	Promised bool
 	Syncs    Syncs
+	Images   Images
 }
 
 // Promise journals a frame of the whole node, ahead of its next output.

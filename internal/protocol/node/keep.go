@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -29,12 +30,18 @@ type Kept struct {
 // The frames pass through memory, so they may take keptShare percent of the limit, or minKeptBytes.
 const keptShare, minKeptBytes = 5, 4 << 20
 
-var errBacklog = errors.New("too much is in the node's logs, or waits on its disk")
+var (
+	errBacklog = errors.New("too much is in the node's logs, or waits on its disk")
+	errCopying = errors.New("the node is part of the way through a large copy")
+)
 
 // Keep ends the node. Take the journal before it, and once more afterwards unless it fails.
 func (n *Node) Keep() (*Kept, error) {
 	if n.measureMemory(); n.logBytes+n.CheckpointBytes()-n.env.Arenas.Bytes() > max(n.share(keptShare), minKeptBytes) {
 		return nil, errBacklog
+	}
+	if slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return !s.CanKeep() }) {
+		return nil, errCopying
 	}
 	var head, rest, logs wire.Writer
 	for content := range n.env.Packer.Dictionaries() {

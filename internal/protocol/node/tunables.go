@@ -144,6 +144,10 @@ const (
 	// The index of spilled entries may take indexBudgets times what those entries do
 	// without borrowing. It borrows the rest of that room, up to lentIndexShare.
 	indexBudgets, lentIndexShare = 4, 20
+	// Blocks of images may take unwrittenShare while they wait for the disk, and maxUnwrittenBytes at most.
+	unwrittenShare, maxUnwrittenBytes = 2, 16 << 20
+	// loadRoundBytes is the most that an arena takes from images before memory is measured again.
+	loadRoundBytes = 16 << 20
 	// heapOverhead is because the collector lets garbage grow as large as what is live.
 	heapOverhead = 2
 )

@@ -24,6 +24,17 @@ func replayFrames(t *testing.T, frames []byte) *Replica {
 	return s
 }
 
+// writeImages stands for the node's disk, and returns the blocks.
+func writeImages(s *Replica) (blocks []byte) {
+	for _, w := range s.env.Images.Take() {
+		if blocks = append(blocks, w.Block...); w.Finish {
+			s.ImageFinished(w.Name, 0)
+		}
+		s.env.Images.Done(&w)
+	}
+	return blocks
+}
+
 func keysHeld(s *Replica) int {
 	keys, unsettled, _ := s.store.Sizes()
 	return keys + unsettled
@@ -35,19 +46,29 @@ func TestEveryStepOfACheckpointIsBounded(t *testing.T) {
 	takeBulk(s, entries)
 	s.env.Journal.Take()
 	s.checkpoint.BeginCheckpoint()
-	var frames []byte
+	var frames, image []byte
 	for step, done := 0, false; !done; step++ {
 		if step == 3 {
 			settleBulk(s, entries/2)
 		}
 		_, done = s.checkpoint.ContinueCheckpoint(stepBytes)
+		blocks := writeImages(s)
 		batch := s.env.Journal.Take()
-		if len(batch) > stepBytes+scanSlack {
-			t.Fatalf("step %d has %d bytes", step, len(batch))
+		if len(batch)+len(blocks) > stepBytes+scanSlack {
+			t.Fatalf("step %d has %d bytes", step, len(batch)+len(blocks))
 		}
+		image = append(image, blocks...)
 		frames = append(frames, batch...)
 	}
 	after := replayFrames(t, frames)
+	for reader := new(wire.Reader); len(image) > 0; {
+		_, m, rest, err := reader.Next(image)
+		if err != nil || len(after.Images()) != 1 {
+			t.Fatalf("the journal names %d images; %v", len(after.Images()), err)
+		}
+		after.Load(m.(*wire.Settled))
+		image = rest
+	}
 	settleBulk(after, entries)
 	if keys, _, _ := after.store.Sizes(); keys != entries || after.replaying.hollow {
 		t.Errorf("%d of %d keys came back; hollow: %v", keys, entries, after.replaying.hollow)
@@ -79,6 +100,7 @@ func TestABrokenCheckpointIsDisownedWithoutRewritingIt(t *testing.T) {
 func TestAKeptCheckpointStartsAgainIfTombstonesAreArchived(t *testing.T) {
 	const entries = 500
 	s, _ := activeReplica()
+	s.env.Tuning.InlineBytes = entries * bulkValueBytes
 	deletion := remoteEntry(start-stamp.Second, 0, 0)
 	deletion.Flags = mvcc.Dead
 	settleEach(s, deletion)

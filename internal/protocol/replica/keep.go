@@ -20,9 +20,15 @@ type Kept struct {
 	// A replay would work the rest out from the entries that have since settled.
 	LoggedPast, LastFrom, Newest, TallyNow stamp.Time
 	TallyPast                              stamp.Vector
+	// Images are those that the journal names, the first so many from before its latest checkpoint.
+	Images       []wire.Imaged
+	ImagesBefore int
 	// Unbroken says that the replica has stayed in memory since it was last active.
 	Unbroken bool
 }
+
+// CanKeep reports whether the journal, with the images that it names, has all that the table does.
+func (s *Replica) CanKeep() bool { return !s.images.ofCopy.open() }
 
 // KeepRest writes the end of a checkpoint that leaves the table out. It also tells
 // whether the journal's own latest checkpoint has all of this replica.
@@ -53,7 +59,7 @@ func (s *Replica) Keep(logs *wire.Writer) Kept {
 	k := Kept{
 		Shard: s.shard, Arena: s.arena, Store: s.store.Keep(), LoggedPast: s.env.loggedPast, LastFrom: s.journal.lastFrom,
 		Newest: s.history.newest, TallyNow: s.intake.tally.now, TallyPast: s.intake.tally.past,
-		Unbroken: s.phase == wire.Active || s.history.kept,
+		Unbroken: s.phase == wire.Active || s.history.kept, Images: s.images.named, ImagesBefore: s.images.beforeCheckpoint,
 	}
 	for r := range s.origins {
 		for j := range s.origins[r].logs {
@@ -80,7 +86,7 @@ func Inherit(env *Env, k *Kept) *Replica {
 // Resume follows the replay of the checkpoint.
 func (s *Replica) Resume(k *Kept) {
 	s.env.loggedPast, s.history.newest = max(s.env.loggedPast, k.LoggedPast), max(s.history.newest, k.Newest)
-	s.history.kept = k.Unbroken
+	s.history.kept, s.images.named, s.images.beforeCheckpoint = k.Unbroken, k.Images, k.ImagesBefore
 	s.journal.stampAbove(k.LastFrom)
 	s.intake.tally.now = max(s.intake.tally.now, k.TallyNow)
 	s.intake.tally.past.Merge(&k.TallyPast)

@@ -160,8 +160,14 @@ type salvagingUses struct {
 	writes  *writes
 }
 
+type imagesUses struct {
+	*holdings
+	journal *journal
+}
+
 type copyingUses struct {
 	*holdings
+	images     *images
 	neighbours *neighbours
 	journal    *journal
 	intake     *intake
@@ -212,6 +218,7 @@ type auditUses struct {
 
 type checkpointUses struct {
 	*holdings
+	images  *images
 	vacancy *vacancy
 	journal *journal
 	group   *group
@@ -282,6 +289,7 @@ type refoundingUses struct {
 
 type replayingUses struct {
 	*holdings
+	images     *images
 	neighbours *neighbours
 	history    *history
 	journal    *journal
@@ -296,6 +304,7 @@ type replayingUses struct {
 
 type joiningUses struct {
 	*holdings
+	images     *images
 	takeover   *brokenTakeover
 	neighbours *neighbours
 	history    *history
@@ -361,8 +370,9 @@ func (s *Replica) joinParts() {
 	s.salvaging.salvagingUses = salvagingUses{
 		holdings: h, journal: &s.journal, group: &s.group, writes: &s.writes,
 	}
+	s.images.imagesUses = imagesUses{holdings: h, journal: &s.journal}
 	s.copying.copyingUses = copyingUses{
-		holdings: h, neighbours: &s.neighbours, journal: &s.journal, intake: &s.intake, repair: &s.repair,
+		holdings: h, images: &s.images, neighbours: &s.neighbours, journal: &s.journal, intake: &s.intake, repair: &s.repair,
 		streams: &s.streams, salvaging: &s.salvaging, retirement: &s.retirement, audit: &s.audit, inbound: &s.inbound,
 		refounding: &s.refounding, joining: &s.joining, replica: s,
 	}
@@ -375,7 +385,7 @@ func (s *Replica) joinParts() {
 		replica: s,
 	}
 	s.checkpoint.checkpointUses = checkpointUses{
-		holdings: h, vacancy: &s.vacancy, journal: &s.journal, group: &s.group, rewritten: new(rewritten),
+		holdings: h, images: &s.images, vacancy: &s.vacancy, journal: &s.journal, group: &s.group, rewritten: new(rewritten),
 	}
 	s.upkeep.upkeepUses = upkeepUses{
 		holdings: h, neighbours: &s.neighbours, versions: &s.versions, vacancy: &s.vacancy, journal: &s.journal,
@@ -396,12 +406,12 @@ func (s *Replica) joinParts() {
 		audit: &s.audit, inquiry: &s.inquiry, replica: s,
 	}
 	s.replaying.replayingUses = replayingUses{
-		holdings: h, neighbours: &s.neighbours, history: &s.history, journal: &s.journal, intake: &s.intake,
+		holdings: h, images: &s.images, neighbours: &s.neighbours, history: &s.history, journal: &s.journal, intake: &s.intake,
 		retention: &s.retention, group: &s.group, salvaging: &s.salvaging, copying: &s.copying, checkpoint: &s.checkpoint,
 		replica: s,
 	}
 	s.joining.joiningUses = joiningUses{
-		holdings: h, takeover: &s.takeover, neighbours: &s.neighbours, history: &s.history, journal: &s.journal,
+		holdings: h, images: &s.images, takeover: &s.takeover, neighbours: &s.neighbours, history: &s.history, journal: &s.journal,
 		acks: &s.acks, repair: &s.repair, streams: &s.streams, group: &s.group, copying: &s.copying,
 		audit: &s.audit, inquiry: &s.inquiry, refounding: &s.refounding, replaying: &s.replaying, replica: s,
 	}

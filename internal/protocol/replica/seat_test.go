@@ -42,7 +42,7 @@ func activeReplica() (*Replica, *shipments) {
 	out := &shipments{}
 	env := &Env{
 		View: nodeview.View{
-			Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: nodeview.Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
+			Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: nodeview.Tuning{InlineBytes: 256 << 10, Heartbeat: 4 * ms, Grace: stamp.Second},
 			Now: start, Mono: start,
 		},
 		Arenas: slab.Arenas{slab.NewOnHeap()}, Rand: rand.New(rand.NewPCG(1, 2)), Out: out,

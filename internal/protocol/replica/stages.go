@@ -14,6 +14,7 @@ func (s *Replica) forget() {
 	s.store.Clear()
 	s.crossings.Forget()
 	s.replaying.forget()
+	s.images.forget()
 	s.intake.forget()
 	s.gate.Forget()
 	s.takeover, s.history.heldThrough, s.history.kept = brokenTakeover{}, 0, false
@@ -90,6 +91,9 @@ func (s *Replica) deactivate() {
 
 // activate makes the replica active, having closed at least closed.
 func (s *Replica) activate(closed stamp.Time) {
+	if s.images.ofCopy.open() {
+		panic("replica: it would vouch for records that its journal lacks")
+	}
 	if !s.id.Complete { // it has copied all that the group has
 		clear(s.id.Pledged[:])
 	}

@@ -31,5 +31,5 @@ func (h *Host) Copies() (c node.Copies) {
 	return c
 }
 
-// JournalBytes returns the size of the journal.
-func (h *Host) JournalBytes() int64 { return h.journal.Bytes() }
+// JournalBytes returns the size of the journal, with its images.
+func (h *Host) JournalBytes() int64 { return h.journal.Bytes() + h.images.Bytes() }

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -89,7 +90,8 @@ func historyField(r *Record) uint64 {
 // Append appends the stored form of a key and its record to dst.
 func Append(dst, key []byte, r *Record) []byte {
 	start := len(dst)
-	dst = append(dst, make([]byte, Size(key, r))...)
+	size := Size(key, r)
+	dst = slices.Grow(dst, size)[:start+size]
 	block(dst[start:]).write(0, key, r)
 	return dst
 }
