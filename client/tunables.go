@@ -48,6 +48,8 @@ const (
 	minInHand = 4
 	minGap    = 150 * time.Microsecond
 	maxGap    = 2 * time.Millisecond
+	// socketRoom is what an empty TCP socket takes without waiting.
+	socketRoom = 4 << 10
 	// maxKeptBytes is the largest write buffer that is used again.
 	maxKeptBytes = 1 << 20
 	// A server reads a connection on one core, and so does this client. So the calls to a
