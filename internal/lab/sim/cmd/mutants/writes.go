@@ -1,6 +1,10 @@
 package main
 
-const pool = "protocol/replica/pool.go"
+const (
+	pool        = "protocol/replica/pool.go"
+	entryNode   = "protocol/gateway/usualwrite.go"
+	coordinator = "protocol/replica/usualwrite.go"
+)
 
 // writeMutants are flaws in a hot key's pool, and in the short path of a write.
 var writeMutants = []mutant{
@@ -12,4 +16,23 @@ var writeMutants = []mutant{
 		"r := s.newReply(w.id, wire.OK); r.Past, r.Safe, r.Replica = *past, s.journal.lastFrom, wire.NoLog; s.env.Out.Reply(w.node, r) }"},
 	{"poolSharesValue", pool, "value := append(p.best.Write.Record.Value[:0], req.Write.Record.Value...)", "value := req.Write.Record.Value"},
 	{"poolOfAnyWrite", pool, "w.Record.Flags == 0 && len(w.Record.History) == 0 &&", ""},
+
+	{"writeBelowToken", entryNode, "op.versionAbove(t.Now)", "op.ID"},
+	{"writeWithoutRecent", entryNode, "t.Past(), t.Era", "t.Cut, t.Era"},
+	{"writeUnlisted", entryNode, "t.Wrote(token.Write{Safe: m.Safe, Tag: w.tag, Region: g.home, Replica: m.Replica})", "t.Now = max(t.Now, m.Safe)"},
+	{"writeWithoutVersion", entryNode, "t.Saw(&m.Past, op.version.Time)", "t.Saw(&m.Past, 0)"},
+	{"writeWithoutWinner", entryNode, "t.Saw(&m.Past, op.version.Time)", "t.Now = max(t.Now, op.version.Time)"},
+	{"writeUnmixed", entryNode, "g.mixPrefixes(op)", ""},
+	{"writeOfAnyToken", entryNode, "!g.summary.Admits(t)", "!g.summary.Admits(t) && g.Admit(t) != nil"},
+	{"writeOfAnyID", entryNode, " || !g.isTimely(op)", ""},
+	{"ttlFromVersion", entryNode, "m.Expires = op.ID.Time + op.TTL", "m.Expires = op.version.Time + op.TTL"},
+	{"firstCopyForgotten", entryNode, "shard: w.shard, out: 1,", "shard: w.shard,"},
+	{"anyAckOfTheSlot", entryNode, "sent[slot].id == id &&", ""},
+	{"neverSwept", "protocol/gateway/forward.go", "g.sweepUsualWrites(late, prompt)", ""},
+	{"loggedWhenBehind", coordinator, "s.current && ", ""},
+	{"loggedAfterALoss", coordinator, "s.gate.Untroubled(era) && ", ""},
+	{"loggedWhenOld", coordinator, "s.env.Now-born > givenUpAfter || ", ""},
+	{"loggedWhenBuried", coordinator, "born <= top.Version.Time &&", "born < 0 &&"},
+	{"loggedAnywhere", coordinator, " || !s.env.Scopes.WritesAsUsual(m.Key, s.regions)", ""},
+	{"loggedWhenFull", coordinator, " && s.env.admits(s.room.headroom)", ""},
 }
