@@ -31,6 +31,8 @@ type bench struct {
 	write wire.Request
 	// inAsk is called after such an answer.
 	inAsk func()
+	// onAsk, unless nil, is shown each request.
+	onAsk func(*wire.Request)
 	// answerer makes requests of the frames, which go to askedTo.
 	answerer usual.Answerer
 	askedTo  topology.NodeID
@@ -57,6 +59,9 @@ func (b *bench) Mix(p mixed.Prefix)                { b.gateway.env.Mixed.Add(p) 
 func (b *bench) Serving(keyspace.Shard) bool       { return b.holds }
 
 func (b *bench) Ask(to topology.NodeID, _ keyspace.Shard, req *wire.Request) {
+	if b.onAsk != nil {
+		b.onAsk(req)
+	}
 	if b.reply.ID = req.ID; to != b.gateway.env.Self {
 		b.asked = to
 		return

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 func usualSet(done func(*Op)) *Op {
@@ -67,5 +70,54 @@ func TestAWriteThatIsSpeltOutKnowsOfItsFirstCopy(t *testing.T) {
 		if g.Proceed(); !ended || !errors.Is(op.Err, last.want) {
 			t.Errorf("%s: ended is %t, with %v", name, ended, op.Err)
 		}
+	}
+}
+
+// The long path is the reference: both must ask the same of the replica, and give the same token.
+func TestUsualWritesAreAsOnTheLongPath(t *testing.T) {
+	dice, short := rand.New(rand.NewPCG(1, 2)), 0
+	near := func(span stamp.Time) stamp.Time {
+		return stamp.Second - span + stamp.Time(dice.Int64N(int64(span+span/4)))
+	}
+	for range 5000 {
+		op := usualSet(func(*Op) {})
+		op.Kind, op.ID.Time, op.TTL = []Kind{Set, Del}[dice.IntN(2)], near(1200*ms), stamp.Time(dice.IntN(3))*300*ms
+		op.Follows = stamp.Time(dice.IntN(2)) * near(500*ms)
+		if op.Kind == Del {
+			op.Value, op.TTL = nil, 0
+		}
+		if dice.IntN(8) > 0 {
+			op.Token = token.Token{Cluster: newBench(t, false).gateway.env.Map.Cluster, Now: max(near(1100*ms), 0), Values: dice.IntN(2) == 0}
+			op.Token.Saw(&stamp.Vector{near(100 * ms)}, 0)
+			for range dice.IntN(token.MaxRecent + 1) {
+				op.Token.Wrote(token.Write{Safe: near(40 * ms), Tag: uint16(dice.IntN(4))})
+			}
+		}
+		var asked [2]wire.Request
+		var ended [2]Op
+		var mixed [2]int
+		for path := range asked {
+			b, op := newBench(t, false), *op
+			g := b.gateway
+			if g.Summarize(); path == 1 {
+				g.outages[9] = new(outage) // of no shard that there is
+			}
+			b.onAsk = func(req *wire.Request) { asked[path] = *req }
+			g.Submit(&op)
+			if g.Proceed(); asked[path].Verb == wire.Write {
+				g.Ack(b.asked, &wire.Ack{ID: b.reply.ID, Safe: stamp.Second + 20*ms, Replica: 2})
+				g.Proceed()
+			}
+			short += int(g.counts.UsualWrites)
+			asked[path].ID, asked[path].Now, asked[path].Read = 0, 0, wire.ReadArgs{} // a write needs none of these
+			ended[path], mixed[path] = op, g.env.Mixed.Len()
+		}
+		a, b := &ended[0], &ended[1]
+		if !reflect.DeepEqual(asked[0], asked[1]) || a.Token != b.Token || a.Version() != b.Version() || fmt.Sprint(a.Err) != fmt.Sprint(b.Err) || mixed[0] != mixed[1] {
+			t.Fatalf("the short path asked %+v\nand gave %+v, %v;\nthe long one asked %+v\nand gave %+v, %v", asked[0], a.Token, a.Err, asked[1], b.Token, b.Err)
+		}
+	}
+	if short < 500 {
+		t.Errorf("only %d writes took the short path", short)
 	}
 }
