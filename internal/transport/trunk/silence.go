@@ -10,6 +10,9 @@ import "time"
 // that it had then. Meanwhile it dials. If a new lane is made while the doubt lasts,
 // the path works and the old lanes do not. A peer that wakes from a pause could look the
 // same, so either it must be in doubt too, or its system must have been silent.
+//
+// A machine that is short of processors falls silent for moments all the time, and handshakes are the
+// last thing that it can afford. So a trunk that keeps doubting in vain waits for a stall, and dials no volley.
 
 // unproven reports whether no round trip has succeeded since the doubt began.
 func (p *path) unproven() bool { return p.doubtedAt > p.answeredAt }
@@ -20,16 +23,23 @@ func (p *path) predates(l *lane) bool { return l.madeAt < p.doubtedAt }
 // hear takes note of bytes on l.
 func (p *path) hear(l *lane, now time.Duration) {
 	p.heardAt = now
-	if p.predates(l) {
-		p.doubtedAt = 0
+	if !p.predates(l) {
+		return
 	}
+	if p.stalledAt < p.doubtedAt { // the silence was too short for a stall
+		p.vainUntil = min(max(p.vainUntil, now)+vainDoubtEvery, now+3*vainDoubtEvery)
+	}
+	p.doubtedAt = 0
 }
+
+// stutters reports whether several doubts have lately been in vain.
+func (p *path) stutters(now time.Duration) bool { return p.vainUntil-now > vainDoubtEvery }
 
 // silent reports whether even TCP's acknowledgements are overdue. A peer that is
 // busy or paused is not silent, since its system sends those.
 func (t *Trunk) silent(now time.Duration) bool {
 	l := t.firstUsable()
-	if l == nil || now-t.path.heardAt < tickEvery || l.waited(now) < t.path.rtt+tickEvery {
+	if l == nil || t.path.stutters(now) || now-t.path.heardAt < tickEvery || l.waited(now) < t.path.rtt+tickEvery {
 		return false
 	}
 	return l.conn.Progress().Silence >= tickEvery
@@ -42,7 +52,9 @@ func (t *Trunk) doubt(now time.Duration) {
 	}
 	t.path.doubtedAt, t.path.confirmed, t.path.overtaken = now, false, false
 	t.dials.reached, t.dials.scouted, t.dials.notBefore = false, false, 0
-	t.dialVolley()
+	if !t.path.stutters(now) {
+		t.dialVolley()
+	}
 }
 
 // dialVolley makes connections that become lanes only if the doubt outlasts their round trip.
