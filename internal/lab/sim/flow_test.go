@@ -91,6 +91,25 @@ func TestAPausedPlaneIsRepairedWhenTheCutNeedsIt(t *testing.T) {
 	})
 }
 
+// The cut needs a replica whose own stream is late, so it keeps asking a peer. Its requests wait in a queue.
+func TestRepairThroughAQueueSendsAnEntryOnce(t *testing.T) {
+	flow(t, []int{3, 3}, asItIs, func(w *world) {
+		w.load(w.regions[0][2], 1e6, 2*ms)
+		w.runFor(second)
+		w.pauseFor(w.regions[0][0], 4*second)
+		w.pauseFor(w.regions[1][1], 4*second)
+		asker := w.regions[1][0]
+		for _, p := range pipesBetween([]*machine{asker}, w.regions[1]) {
+			p.lag = 300 * ms
+		}
+		w.runFor(second)
+		w.fewRepeats(5, func() { w.runFor(2 * second) })
+		if held := asker.node.Status(); held.Now-held.Replicas[0].Watermark[0] > second {
+			w.failf("%v holds region 0's writes of %v ago", asker, (held.Now - held.Replicas[0].Watermark[0]).Duration())
+		}
+	})
+}
+
 func TestABacklogCrossesOnce(t *testing.T) {
 	flow(t, []int{3, 3, 3}, asItIs, func(w *world) {
 		for _, m := range w.machines {
