@@ -19,7 +19,7 @@ func (c *client) writeAtomically() bool {
 	}
 	op := gateway.Op{Kind: gateway.Atomic, Plain: w.percent(w.plain)}
 	c.chooseID(&op)
-	keys := w.ofOneScope(w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)])
+	keys := w.ofOneHome(w.ofOneScope(w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)]))
 	if len(keys) == 0 {
 		return false
 	}

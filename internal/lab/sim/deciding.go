@@ -31,6 +31,8 @@ type deciding struct {
 	eager bool
 	// homes has, for each key, a bit for each region to which an operator has moved its home.
 	homes map[string]uint8
+	// freed has the keys that have been free.
+	freed map[string]bool
 	// dropped has a bit for each shard that has given up its values after an accepted loss.
 	dropped uint
 }
@@ -67,8 +69,6 @@ type errand struct {
 	// judge takes each copy that succeeds, and refused each other that is answered.
 	judge   func(op *gateway.Op)
 	refused func(op *gateway.Op)
-	// answeredIn is the region of the copy that is being judged.
-	answeredIn int
 	// askedAt has when each node first asked for it again. That excuses no refusal of a later copy.
 	askedAt map[*machine]stamp.Time
 }
@@ -85,6 +85,7 @@ func (w *world) planDecisions() {
 		w.mixed = append(w.mixed, w.newMixedKey(i, name("mixed", i)))
 	}
 	w.eager = w.percent(30)
+	w.declareDecidedKeys()
 }
 
 func (w *world) decidedKeys() [][]byte {
@@ -100,11 +101,6 @@ func (w *world) startCallers() {
 		c := &caller{w: w, at: pick(w.dice, w.machines...)}
 		w.callers = append(w.callers, c)
 		c.rest()
-	}
-	if len(w.regions) > 1 && !w.gentle() {
-		for range pick(w.dice, 0, 1, 2, 6) {
-			w.after(w.between(0, w.length), w.moveSomeHome)
-		}
 	}
 	if w.eager {
 		w.resumeEagerly()
@@ -292,7 +288,6 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 			} else {
 				op.Results = append(op.Results, gateway.Result{})[:max(len(op.Results), 1)] // a stamp has none
 				w.logf("op%d got %q, token %s", number, op.Results[0].Value, w.describeToken(&op.Token))
-				e.answeredIn = m.region
 				e.judge(&op)
 				if w.percent(1) {
 					w.hit(m)
@@ -325,6 +320,9 @@ func (w *world) judgeRefusedErrand(e *errand, op *gateway.Op, m *machine, began 
 		}
 		e.askedAt[m] = cmp.Or(e.askedAt[m], w.now)
 		w.count("late writes asked for again")
+	case errors.Is(err, gateway.ErrAcrossHomes) && w.opts.Homes: // its other key has the default home
+	case errors.Is(err, gateway.ErrFree) && w.freed[string(op.Keys[0])]:
+		w.count("decisions refused on free keys")
 	case w.scenario == Outage && len(w.nodes) == 1 && w.undisturbed(&call{m: m, start: began}):
 		w.failf("refused: %s of %s at %v: %v", e.what, op.Keys, m, err)
 	case strings.Contains(err.Error(), "home resume"):

@@ -19,31 +19,36 @@ func (w *world) homeOf(key []byte) stamp.Region {
 	return w.scopes().HomeOf(key, w.control.current).Region
 }
 
-// changeHomes reports whether the change was allowed.
-func (w *world) changeHomes(change topology.HomeChange) bool {
-	next, err := w.scopes().ProposeHomes(change, w.control.current)
-	if err != nil || next == nil {
-		return false
+// declareDecidedKeys gives the callers' keys homes, or leaves that until they are in use.
+func (w *world) declareDecidedKeys() {
+	prefixes := []string{"ledger", "mixed"}
+	for _, prefix := range prefixes {
+		switch {
+		case len(w.regions) == 1:
+		case prefix == "mixed" && !w.gentle() && w.percent(40):
+			w.changeHomes(topology.HomeChange{Do: topology.FreeKeys, Prefix: prefix})
+			w.after(w.between(0, w.length/2), func() { w.changeSomeHome(prefix) })
+		default:
+			w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: prefix})
+		}
 	}
-	if next.MovingHomes() {
-		next = next.CommitHomes()
+	w.noteHomes(w.scopes())
+	for _, key := range w.decidedKeys() {
+		prefixes = append(prefixes, string(key))
 	}
-	w.publishScopes(next)
-	w.noteHomes()
-	return true
+	if len(w.regions) > 1 {
+		w.planChangesOfHomes(prefixes)
+	}
 }
 
-func (w *world) moveSomeHome() {
-	if w.healed {
-		return
+// homeDecidedKeys gives a home to those that have none, for the last decisions.
+func (w *world) homeDecidedKeys() {
+	for _, key := range w.decidedKeys() {
+		if !w.control.current.Homed(w.scopes().HomeOf(key, w.control.current)) {
+			w.changeHomes(w.someHome(string(key)))
+		}
 	}
-	if m := pick(w.dice, w.machines...); w.percent(50) {
-		m.mapsFrom = w.now + w.faultSpan()
-	}
-	prefix := pick(w.dice, "ledger", "mixed", string(pick(w.dice, w.decidedKeys()...)))
-	if w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: prefix, Region: stamp.Region(w.IntN(len(w.regions)))}) {
-		w.count("homes moved")
-	}
+	w.awaitReady()
 }
 
 func (w *world) resumeEagerly() {
@@ -101,7 +106,7 @@ func (w *world) finalDecision(key []byte, words ...string) keycmd.Reply {
 // and that every node comes to show its last value.
 func (w *world) judgeDecisions() {
 	lossy := w.doomed != 0 || w.lostRegion != 0
-	if lossy {
+	if w.homeDecidedKeys(); lossy {
 		w.runFor(convergeWithin)
 		w.resumeDecisions()
 		w.runFor(max(min(w.highest-w.now-w.offset, second), 0) + nodeview.MaxLead)

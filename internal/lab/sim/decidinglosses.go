@@ -12,15 +12,6 @@ import (
 // firstHome has a bit for the region in which keys are decided until an operator moves them.
 const firstHome = 1
 
-func (w *world) noteHomes() {
-	if w.homes == nil {
-		w.homes = map[string]uint8{}
-	}
-	for _, key := range w.decidedKeys() {
-		w.homes[string(key)] |= 1 << w.homeOf(key)
-	}
-}
-
 // mayLoseUnnoticed reports whether answered decisions of a key may have been undone by now, with later ones
 // made before an operator has waited for their holds to end. That takes a loss of its shard in one of its
 // homes, or that the shard has dropped its values at the operator's word.

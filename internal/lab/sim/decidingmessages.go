@@ -86,4 +86,6 @@ func (c *caller) readAfter(k *mixedKey, number int) {
 	c.rest()
 }
 
-func (w *world) homesMoved() bool { return w.scopes().Current().Homes.Epoch != 0 || w.retires }
+func (w *world) homesMoved() bool {
+	return w.result.Counts["homes moved"]+w.result.Counts["homes taken away"]+w.result.Counts["homes given to keys in use"] > 0 || w.retires
+}

@@ -47,9 +47,10 @@ type mixedCall struct {
 	// stamp is set in a message's write, and sent has a bit for each such write whose sending it follows.
 	stamp stamp.Time
 	sent  uint64
-	// atHome has one for each blind write that the key's first home had acknowledged when it began.
-	atHome     uint64
-	madeAtHome bool
+	// acked has one for each blind write that had been acknowledged when it began, in any region.
+	acked uint64
+	// counted is set in a plain delete that has said that it found a value.
+	counted bool
 	// loggedBy is set in a delete that has been acknowledged.
 	loggedBy stamp.Time
 }
@@ -115,8 +116,8 @@ func (k *mixedKey) begin(c *caller, way oracle.Way, plain bool, words ...string)
 	note := mixedCall{words: words, region: c.at.region, sent: c.sent[k.index]}
 	for i, earlier := range k.Calls {
 		decided := earlier.Way == oracle.Decided
-		if earlier.Certain && earlier.Way == oracle.Blind && k.notes[i].madeAtHome {
-			note.atHome |= 1 << i
+		if earlier.Certain && earlier.Way == oracle.Blind {
+			note.acked |= 1 << i
 		}
 		if earlier.Certain && (decided && way == oracle.Decided || plain && (len(c.w.nodes) == 1 || !decided && k.notes[i].region == c.at.region)) {
 			call.After |= 1 << i
@@ -228,9 +229,10 @@ func (c *caller) beginBlind(k *mixedKey, e *errand) {
 		e.op.Kind, e.op.Value, e.op.TTL = gateway.Atomic, nil, 0
 	}
 	call := k.begin(c, oracle.Blind, e.op.Plain, words...)
-	e.judge = func(*gateway.Op) {
-		k.notes[number].madeAtHome = k.notes[number].madeAtHome || e.answeredIn == 0
-		call.Certain = true
+	e.judge = func(op *gateway.Op) {
+		if call.Certain = true; op.Kind == gateway.Del && op.Plain {
+			k.notes[number].counted = op.Results[0].Found
+		}
 	}
 }
 
@@ -279,9 +281,12 @@ func (w *world) judgeMixed(k *mixedKey) {
 	w.orderMessages(k)
 	w.orderDeletes(k)
 	for i, c := range k.Calls {
-		if c.Way == oracle.Decided && !w.homesMoved() && !w.tuning.Has(nodeview.OverlookCuts) {
-			c.After |= k.notes[i].atHome
+		if c.Way == oracle.Decided && !w.tuning.Has(nodeview.OverlookCuts) && w.doomed|uint(w.lostRegion) == 0 {
+			c.After |= k.notes[i].acked
+		} else if c.Way == oracle.Decided && !w.homesMoved() && !w.tuning.Has(nodeview.OverlookCuts) && !w.freed[string(k.name)] {
+			c.After |= k.notes[i].acked
 		}
+		c.Counted = k.notes[i].counted && !w.freed[string(k.name)] && !w.homesMoved() && w.doomed == 0 && !w.squeezed
 	}
 	switch err := k.Linearize(); {
 	case errors.Is(err, oracle.ErrTooHard):

@@ -44,5 +44,8 @@ func (r Result) Replay() string {
 	if r.Decisions {
 		command += " -decisions"
 	}
+	if r.Homes {
+		command += " -homes"
+	}
 	return command
 }

@@ -22,6 +22,9 @@ func TestSchedulesOfRareKinds(t *testing.T) {
 		"gentle":                  {Options{}, (*plan).gentle, 60},
 		"gentle with scopes":      {Options{Scopes: true}, (*plan).gentle, 20},
 		"gentle with decisions":   {Options{Decisions: true}, (*plan).gentle, 20},
+		"homes":                   {Options{Homes: true}, func(*plan) bool { return true }, 150},
+		"gentle with homes":       {Options{Homes: true}, (*plan).gentle, 20},
+		"homes and scopes":        {Options{Homes: true, Scopes: true}, func(*plan) bool { return true }, 40},
 		"visitors wait":           {Options{}, func(p *plan) bool { return waitsForPasts(p) && len(p.nodes) > 1 }, 100},
 	} {
 		t.Run(name, func(t *testing.T) {

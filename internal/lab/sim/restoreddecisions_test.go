@@ -137,7 +137,9 @@ func TestAHoldOutlastsADeleteThoughAnEarlierHomeHasStartedFromCopies(t *testing.
 		w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: "cart", Region: 1})
 		w.runFor(second)
 		w.part(earlier, heir, 3*second)
-		w.insist(earlier[0], w.seatOp(gateway.Del, nil))
+		if del := w.attempt(earlier[0], w.seatOp(gateway.Del, nil)); !del.Refused() {
+			w.failf("a delete outside the home got %v", del.Err)
+		}
 		w.runFor(10 * ms)
 		w.expectReply(heir[0], w.seatDecision("SET", "held", "NX"), "OK")
 		for i, m := range heir {

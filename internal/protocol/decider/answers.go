@@ -86,6 +86,9 @@ func (d *Decider) answer(a *answers) (done bool) {
 		}
 		reply := d.newReply(c, wire.OK)
 		reply.Past, reply.Now = past, now
+		if c.counts() { // it is acknowledged as any delete is
+			reply.Safe, reply.Replica = past[d.home], wire.NoLog
+		}
 		reply.Values = append(reply.Values, wire.Value{Found: len(told.reply) > 0, Bytes: told.reply})
 		d.end(c, reply)
 	}

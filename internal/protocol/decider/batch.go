@@ -45,6 +45,7 @@ func (d *Decider) evaluate() *batch {
 	b.Time, b.Epoch = max(b.Time, d.Replica.Clock()), epoch
 	b.Since, b.full = d.Replica.SettledThrough(), d.Replica.Full()
 	d.Env.Clamp(&b.Past)
+	fences := d.takeFence(b)
 
 	if n := len(d.queue); n > 0 {
 		b.calls, b.Receipts = make([]*call, 0, n), make([]wire.Receipt, 0, n)
@@ -69,7 +70,7 @@ func (d *Decider) evaluate() *batch {
 	if b.Releases = d.owesRelease(&b.Succession); b.Releases {
 		b.Released = epoch
 	}
-	if b.Open = len(b.calls)+len(b.Results) > 0 || b.Releases; b.Open {
+	if b.Open = len(b.calls)+len(b.Results) > 0 || b.Releases || fences; b.Open {
 		b.Number++
 		b.Oldest = max(b.Oldest, cmp.Or(d.index.oldest[d.home], b.Number))
 		b.Past.Merge(&d.turn.estate.past)
@@ -93,7 +94,7 @@ func (d *Decider) hasRoom(b *batch, c *call) bool {
 func (d *Decider) consider(c *call, b *batch) (taken bool) {
 	key, scopes := c.key(), d.Env.Scopes
 	rule := scopes.HomeOf(key, d.Env.Map)
-	if rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) {
+	if rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) || !c.Retimes && scopes.Frees(key, d.Env.Map) {
 		d.refuse(c, wire.Raise)
 		return true
 	}
@@ -102,7 +103,7 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 	case title.halted:
 		d.refuseHalted(c, title.awaits)
 		return true
-	case !title.clear:
+	case !title.clear || rule.Mode == topology.Homed && rule.Fence > b.Fenced:
 		return false
 	case c.writes && c.name.Time < max(b.Time-d.Env.Tuning.Grace, title.firstID):
 		d.refuse(c, wire.TooOld)
@@ -122,7 +123,7 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 	if cell == nil {
 		return false
 	}
-	if ahead := max(c.now, cell.now, c.Date.Time-aboveToken, c.name.Time-nodeview.MaxLead) - b.Time; ahead > 0 {
+	if ahead := max(c.now, cell.now, c.Date.Time-aboveToken, c.name.Time-nodeview.MaxLead) - b.Time; ahead > 0 && !c.counts() {
 		if ahead > d.Env.Tuning.WriteWait/4 {
 			d.hold(c)
 		}
@@ -138,7 +139,11 @@ func (d *Decider) consider(c *call, b *batch) (taken bool) {
 		d.refuse(c, wire.Outdated)
 		return true
 	}
-	d.run(c, cell, b)
+	if c.counts() {
+		d.considerDelete(c, cell, b)
+	} else {
+		d.run(c, cell, b)
+	}
 	return true
 }
 
@@ -156,18 +161,8 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		d.askForRoom(c, len(c.reply))
 		return
 	}
-	if c.writes {
-		kept, outcome := d.receiptFor(c, &cell.state, &next, changed, b)
-		if outcome != wire.OK {
-			d.refuse(c, outcome)
-			return
-		}
-		b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})
-		d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
-		if !cell.hasReceipt {
-			cell.hasReceipt, b.receipted = true, append(b.receipted, cell)
-			b.bytes += min(len(cell.key), topology.MaxPrefixBytes)
-		}
+	if c.writes && !d.addReceipt(c, cell, &next, changed, b) {
+		return
 	}
 	if changed = changed || keycmd.IsDelete(c.command()) && len(c.reply) > 0; changed || cell.unsure {
 		b.addResult(cell)
@@ -179,6 +174,27 @@ func (d *Decider) run(c *call, cell *cell, b *batch) {
 		b.bytes += len(next.Value) - len(cell.state.Value)
 		cell.become(next)
 	}
+	b.Unused = false
+	b.addCall(c, cell)
+}
+
+// addReceipt has the batch keep the reply of a call that leaves its cell in a state. It reports false if it has refused the call.
+func (d *Decider) addReceipt(c *call, cell *cell, next *keycmd.State, changed bool, b *batch) bool {
+	kept, outcome := d.receiptFor(c, &cell.state, next, changed, b)
+	if outcome != wire.OK {
+		d.refuse(c, outcome)
+		return false
+	}
+	b.Receipts = append(b.Receipts, wire.Receipt{Name: c.name, Reply: kept})
+	d.index.add(c.name, nameOf(d.home, b.Number+1), d.span())
+	if !cell.hasReceipt {
+		cell.hasReceipt, b.receipted = true, append(b.receipted, cell)
+		b.bytes += min(len(cell.key), topology.MaxPrefixBytes)
+	}
+	return true
+}
+
+func (b *batch) addCall(c *call, cell *cell) {
 	b.bytes += framingBytes + len(c.reply)
 	b.Past.Merge(&c.past)
 	b.Past.Merge(&cell.past)

@@ -1,11 +1,14 @@
 package decider
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // call is one copy of a client's call.
@@ -15,6 +18,8 @@ type call struct {
 	// name is its ID, mixed with its key.
 	name stamp.Version
 	wire.Decision
+	// tombstone is the version of a delete that is only to be counted; see deletes.go.
+	tombstone stamp.Version
 	// past and now are its token's.
 	past stamp.Vector
 	now  stamp.Time
@@ -40,12 +45,16 @@ func (d *Decider) Take(from topology.NodeID, req *wire.Request) {
 		c = new(call)
 	}
 	key, id, command := req.Keys[0], req.Write.Record.Version, req.Write.Record.Value
+	var tombstone stamp.Version
+	if req.Write.Record.Flags&mvcc.Dead != 0 {
+		tombstone, command = id, deleteCommand
+	}
 	*c = call{
-		from: from, request: req.ID, name: stamp.Version{Time: id.Time, Rand: id.Rand + keyspace.Hash(key)},
+		from: from, request: req.ID, tombstone: tombstone, name: stamp.Version{Time: id.Time, Rand: id.Rand + keyspace.Hash(key)},
 		Decision: req.Write.Decision, past: req.Cut, now: req.Write.Above,
 		data: append(append(c.data[:0], key...), command...), keyBytes: len(key), writes: keycmd.Writes(command), reply: c.reply[:0],
 	}
-	d.calls, d.asked = d.calls+1, true
+	d.calls, d.asked = d.calls+1, d.asked || !c.counts()
 	switch {
 	case d.Env.Scopes.HomeOf(key, d.Env.Map).Region != d.home:
 		d.refuse(c, wire.Raise)
@@ -90,6 +99,8 @@ func (d *Decider) refuse(c *call, outcome wire.Outcome) { d.end(c, d.newRefusal(
 func (d *Decider) newRefusal(c *call, outcome wire.Outcome) *wire.Reply {
 	if c.proposed {
 		outcome = wire.Undecided
+	} else if c.counts() && slices.Contains([]wire.Outcome{wire.Halted, wire.TooOld, wire.Full, wire.LongReply}, outcome) {
+		outcome = wire.Raise
 	}
 	return d.newReply(c, outcome)
 }

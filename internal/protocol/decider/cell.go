@@ -32,6 +32,8 @@ type cell struct {
 	// changed says that the state has changed, and rewritten that a command did that, and no mere mend.
 	// hasResult says that the batch writes the key.
 	changed, rewritten, hasResult bool
+	// buried says that the base is the tombstone of one of the batch's deletes.
+	buried bool
 	// hasReceipt says that a call of the key gets one.
 	hasReceipt bool
 }

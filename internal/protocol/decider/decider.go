@@ -37,8 +37,10 @@ type Decider struct {
 	// crossings are by key, and mending says that some are this replica's to mend now; see crossing.go.
 	crossings map[string]*crossing
 	mending   bool
-	// asked says that a call has come.
-	asked bool
+	// asked says that a call has come, and used that a batch has run one. Neither goes by counted deletes.
+	asked, used bool
+	// released has the last epoch that the replica knows each region to have released.
+	released [stamp.MaxRegions]uint64
 	// noticed is the last halt that it has given notice of.
 	noticed stamp.Time
 
@@ -145,8 +147,9 @@ func (d *Decider) Tick() {
 	}
 	last := d.follow()
 	d.giveNotice(&last.Succession)
+	fences := d.owesFence(&last.Succession)
 	stands := d.turn.stage == leading || d.Env.Mono-d.seenAt > finishAfter
-	d.owing = stands && (last.Open || d.owesRelease(&last.Succession))
+	d.owing = stands && (last.Open || d.owesRelease(&last.Succession) || fences)
 }
 
 // follow returns the head of the highest proposal. A replica with no claim also indexes the
@@ -155,7 +158,7 @@ func (d *Decider) follow() wire.Proposal {
 	record := d.Replica.Highest(d.proposalKey)
 	last := wire.ProposalHead(record.Value)
 	if record.Version != d.seen {
-		d.seen, d.seenAt = record.Version, d.Env.Mono
+		d.seen, d.seenAt, d.used = record.Version, d.Env.Mono, d.used || !last.Unused
 	}
 	if d.turn.stage == idle {
 		d.catchUp(d.home, &last.Succession, mayLack)

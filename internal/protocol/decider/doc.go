@@ -38,6 +38,8 @@
 //	finding a receipt                index
 //	long replies in receipts         replies
 //	moves of a home, and losses      homes
+//	others' writes of its keys       fence
+//	plain deletes, which count       deletes
 //	the reserved keys                keys
 //	timeouts and limits              tunables
 package decider

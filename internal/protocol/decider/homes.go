@@ -59,7 +59,7 @@ func (d *Decider) Halted() bool { return d.homes().Awaits(d.LostAt()) }
 
 // InUse reports whether anybody is known to need the shard's decisions in this region.
 func (d *Decider) InUse() bool {
-	return d.asked || d.seen != stamp.Version{} || d.homes().Owed(d.Regions, d.home) != 0
+	return d.asked || d.used || d.homes().Owed(d.Regions, d.home) != 0
 }
 
 // LostAt returns the time of that loss, or zero.
@@ -114,7 +114,7 @@ func (d *Decider) release(b *wire.Proposal) {
 // number lies above those of all lost batches, since none took less than a microsecond.
 func afterLoss(last *wire.Succession, lostAt stamp.Time) wire.Proposal {
 	number := max(last.Number, uint64(lostAt))
-	return wire.Proposal{Succession: wire.Succession{Number: number, Oldest: number + 1, Epoch: last.Epoch, LostAt: lostAt}}
+	return wire.Proposal{Succession: wire.Succession{Number: number, Oldest: number + 1, Epoch: last.Epoch, LostAt: lostAt, Unused: last.Unused}}
 }
 
 func (d *Decider) titleTo(rule *topology.Home, b *batch) title {

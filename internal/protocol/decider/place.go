@@ -97,7 +97,7 @@ func (c *call) undoesLaterWrite(cell *cell, now stamp.Time) bool {
 	switch {
 	case !c.writes || c.Wanted == 0:
 		return false
-	case c.Watch != nil || keycmd.UndoesNothing(c.command(), cell.state.Found):
+	case c.Watch != nil && !c.counts() || keycmd.UndoesNothing(c.command(), cell.state.Found):
 	case c.AfterPause:
 		written = max(written, cell.lastChanged())
 	case now-c.Wanted > min(now, cell.lastChanged())-cell.lastSent()+nodeview.ReadWait:

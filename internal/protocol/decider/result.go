@@ -16,6 +16,9 @@ func (c *cell) become(next keycmd.State) {
 
 func (c *cell) result() wire.KeyRecord {
 	s := &c.state
+	if c.buried && !c.rewritten {
+		return wire.KeyRecord{Key: c.key, Record: c.base}
+	}
 	if c.row && !mvcc.Decided(&c.base) {
 		return wire.KeyRecord{Key: c.key, Record: c.retimedRow()}
 	}

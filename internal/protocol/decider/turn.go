@@ -68,7 +68,7 @@ func (d *Decider) adopt() {
 		return
 	}
 	last, past, shown := wire.DecodeProposal(bytes.Clone(found.Record.Value)), found.Past, found.Shown
-	if t.lostAt > last.LostAt {
+	if last.Unused = last.Unused || len(found.Record.Value) == 0; t.lostAt > last.LostAt {
 		last = afterLoss(&last.Succession, t.lostAt)
 	}
 	last.LostAt = max(last.LostAt, d.Replica.RestoredAt())

@@ -115,9 +115,9 @@ func (g *Gateway) checkStranding(t *token.Token) error {
 	return nil
 }
 
-// isFar reports whether a write's keys are kept in other regions.
+// isFar reports whether a write's keys are kept or homed in other regions.
 func (g *Gateway) isFar(op *Op) bool {
-	return g.env.Scopes != nil && len(op.Keys) > 0 && !g.env.Scopes.Of(op.Keys[0]).Has(g.home)
+	return op.far.homed && op.decidedIn != g.home || g.env.Scopes != nil && len(op.Keys) > 0 && !g.env.Scopes.Of(op.Keys[0]).Has(g.home)
 }
 
 func (g *Gateway) awaitFloor(r stamp.Region, t stamp.Time) {

@@ -171,7 +171,7 @@ func (c *atomic) next(g *Gateway) {
 		// Listings and counts look at no commit record, so a plain write's values go first.
 		g.startStep(op, c.atomicWrite, step+1)
 	default:
-		g.finishLater(c.atomicWrite, &c.request)
+		g.finishLater(c.atomicWrite, op)
 		g.finish(op, nil)
 	}
 }

@@ -131,7 +131,7 @@ func (c *decide) applyFound(g *Gateway) {
 	}
 	change := &a.changes[0]
 	change.Key, change.Value, c.applied = bytes.Clone(c.Keys[0]), bytes.Clone(change.Value), a.mark
-	g.apply(a, c.Token)
+	g.apply(a, c.Token, c.Op)
 }
 
 func (c *decide) retake(g *Gateway) {
@@ -176,7 +176,7 @@ func (c *decide) send(g *Gateway) {
 	args.Decision = wire.Decision{
 		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks && (c.named != stamp.Vector{} || !g.isDecidedElsewhere(c.Op)),
 		Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
-		Unnamed: c.lacksID(), MaxReply: c.maxReply(),
+		Unnamed: c.lacksID(), MaxReply: c.maxReply(), Retimes: c.Kind == Expire,
 	}
 	if !c.lacksID() && !c.FixedVersion {
 		args.Decision.Wanted, args.Decision.AfterPause = max(c.versionByID().Time, args.Resent), g.waitedInPause(c.Op)
@@ -202,7 +202,7 @@ func (g *Gateway) checkHome(r stamp.Region) error {
 	case region.Gone():
 		return g.halted(r)
 	case !g.env.Map.Live(r) || region.Closed || g.listen(r) == nodeview.Unheard:
-		return fmt.Errorf("%w the key is decided in region %s, which this region does not hear from; nothing was done", ErrTryAgain, g.regionName(r))
+		return fmt.Errorf("%w the key is homed in region %s, which this region does not hear from; nothing was done", ErrTryAgain, g.regionName(r))
 	case g.far.ops >= maxInFlight/4:
 		return errFarBusy
 	}

@@ -75,8 +75,11 @@ func (g *Gateway) chooseDecider(op *Op, p *part) (best *peer, place int) {
 }
 
 // keepsDecider reports whether a part of that age stays with the replica of this region that has it.
-func (g *Gateway) keepsDecider(p *part, age stamp.Time) bool {
+func (g *Gateway) keepsDecider(op *Op, p *part, age stamp.Time) bool {
 	to, patience := p.to, g.deciderPatience(p.to)
+	if op.Kind == Del { // its first round has shown how slow the group is
+		patience = max(patience, p.firstAt-op.since-op.Waited)
+	}
 	if to != g.self && g.env.Mono-to.heardAt >= patience && (age >= patience || to.silent) {
 		g.suspect(to)
 		return false

@@ -14,8 +14,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// A part is far if this region does not hold its shard. It goes to a replica in a region
-// that does, with the same request, and its session counts as having been there. The Op
+// A part is far if this region does not hold its shard, or is not the home of what it writes. It goes
+// to a replica in such a region, with the same request, and its session counts as having been there. The Op
 // stays with this node, so one snapshot can have parts in several regions.
 
 // farCalls is what the node knows of such parts.
@@ -27,8 +27,11 @@ type farCalls struct {
 	answers    []farAnswer
 }
 
-// farCharge is an Op's part of those counts.
-type farCharge struct{ counted, light bool }
+// farCharge is an Op's part of those counts, and what takes it to another region if its shards do not.
+type farCharge struct {
+	counted, light bool
+	homing
+}
 
 // farRoute has the regions that a far part may go to, best first.
 type farRoute struct {
@@ -95,7 +98,7 @@ func (g *Gateway) aloneHas(r stamp.Region, t stamp.Time) bool {
 
 // routeFar makes a part of a new round far, if it is, and leaves its Op time to link.
 func (g *Gateway) routeFar(op *Op, p *part) {
-	if op.decides() && op.decidedIn != g.home {
+	if op.inHome() && op.decidedIn != g.home && g.env.Map.SetOf(p.shard).Has(op.decidedIn) {
 		p.far = farRoute{regions: [2]stamp.Region{op.decidedIn}, count: 1}
 	} else if set := g.env.Map.SetOf(p.shard); !set.Has(g.home) {
 		p.far = g.routeTo(set, op)
@@ -104,7 +107,7 @@ func (g *Gateway) routeFar(op *Op, p *part) {
 		return
 	}
 	if !op.far.counted {
-		op.Far, op.far = true, farCharge{counted: true, light: op.transferBytes() <= lightBytes}
+		op.Far, op.far.counted, op.far.light = true, true, op.transferBytes() <= lightBytes
 		g.countFar(op, 1)
 	}
 	if to, _ := g.chooseFar(op, p); to == nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -18,9 +19,9 @@ import (
 // write no key. So the answer waits for the floor. If the region falls silent instead, the call
 // is refused, which leaves the session as it was, and its retry goes to another of the scope's.
 
-// A plain decision of another region is answered only once this one's plain reads are sure to show it. So
-// after the floor has come, its past is announced to the key's group; see replica/announce.go.
-// So is that of any other, but one with a token is still answered if that fails.
+// A write or a plain decision that its key's home has made is answered only once this region's plain reads are
+// sure to show it. So after the floor has come, its past is announced to the key's group; see replica/announce.go.
+// So is that of a decision with a token, but that is still answered if that fails.
 
 // farAnswer is an Op that has succeeded, and has given up its slot.
 type farAnswer struct {
@@ -47,7 +48,7 @@ func (g *Gateway) answerAwaits(op *Op, waited stamp.Time) (r stamp.Region, await
 	if g.mustAnnounce(op) {
 		return g.env.Awaits(&past, g.local.Horizon)
 	}
-	if op.decides() { // so that this region's reads show what it has been told of
+	if op.inHome() { // so that this region's reads show what it has been told of
 		counted |= 1 << op.decidedIn
 	}
 	if op.Kind == Sync && (waited < nodeview.ReadWait || !g.hearsAll(op.answeredIn)) {
@@ -93,16 +94,24 @@ func (g *Gateway) releaseAnswers() {
 	})
 }
 
-var errUnshown = fmt.Errorf("%w the key's home has decided, but this region could not show that in time; the write may have taken effect", ErrTryAgain)
+var errUnshown = fmt.Errorf("%w the key's home has answered, but this region could not show that in time; the write may have taken effect", ErrTryAgain)
+
+// isShownOnceAnswered reports whether an Op's answer promises that its region's plain reads show it.
+func (op *Op) isShownOnceAnswered() bool {
+	return op.is(writes) && (op.Plain || op.far.homed && !op.is(ticketed))
+}
 
 func (g *Gateway) mustAnnounce(op *Op) bool {
-	return op.Plain && op.decides() && g.isDecidedElsewhere(op)
+	return op.isShownOnceAnswered() && op.inHome() && g.isDecidedElsewhere(op)
 }
 
 // announces reports whether an Op must, or else may have written and is within the floor.
 func (g *Gateway) announces(op *Op) bool {
-	if op.Plain || !op.decides() || !g.isDecidedElsewhere(op) || !keycmd.Writes(op.request.Write.Record.Value) {
-		return g.mustAnnounce(op)
+	if g.mustAnnounce(op) {
+		return true
+	}
+	if !op.decides() || !g.isDecidedElsewhere(op) || !keycmd.Writes(op.request.Write.Record.Value) {
+		return false
 	}
 	_, awaits := g.env.Awaits(new(op.Token.Past()), g.local.Horizon)
 	return !awaits
@@ -116,23 +125,31 @@ func (g *Gateway) isDecidedElsewhere(op *Op) bool {
 	return op.decidedIn != g.home
 }
 
-// checkShowable refuses, while nothing has been done, a decision whose announcement would wait in vain for the floor.
+// checkShowable refuses, while nothing has been done, a call whose announcement would wait in vain for the floor.
 func (g *Gateway) checkShowable(op *Op) error {
 	r := op.decidedIn
-	if op.Plain && g.isDecidedElsewhere(op) && max(g.env.Floor()[r], g.local.Horizon(r)) < g.env.Now-nodeview.StaleAfter {
-		return fmt.Errorf("%w the key is decided in region %s, whose writes this region cannot show yet; nothing was done", ErrTryAgain, g.regionName(r))
+	if op.isShownOnceAnswered() && g.isDecidedElsewhere(op) && max(g.env.Floor()[r], g.local.Horizon(r)) < g.env.Now-nodeview.StaleAfter {
+		return fmt.Errorf("%w the key is homed in region %s, whose writes this region cannot show yet; nothing was done", ErrTryAgain, g.regionName(r))
 	}
 	return nil
 }
 
-// announce delivers a decision after a read that announces it.
-func (g *Gateway) announce(decided *Op) {
-	g.Submit(&Op{Kind: Get, Keys: decided.Keys, Token: decided.Token, Plain: true, MaxValue: 1, announces: true, Done: func(read *Op) {
-		if read.Err != nil && decided.Plain {
-			decided.Err = errUnshown
-		}
-		g.deliver(decided)
-	}})
+// announce delivers an Op after a read in each of its keys' shards that announces it.
+func (g *Gateway) announce(made *Op) {
+	must, keys := g.mustAnnounce(made), slices.Clone(made.Keys)
+	slices.SortFunc(keys, func(a, b []byte) int { return cmp.Compare(g.shardOf(a), g.shardOf(b)) })
+	keys = slices.CompactFunc(keys, func(a, b []byte) bool { return g.shardOf(a) == g.shardOf(b) })
+	left := len(keys)
+	for key := range slices.Chunk(keys, 1) {
+		g.Submit(&Op{Kind: Get, Keys: key, Token: made.Token, Plain: true, MaxValue: 1, announces: true, Done: func(read *Op) {
+			if read.Err != nil && must {
+				made.Err = errUnshown
+			}
+			if left--; left == 0 {
+				g.deliver(made)
+			}
+		}})
+	}
 }
 
 // withdrawAnswer refuses an Op after all, as if its far parts had got no answer.

@@ -166,7 +166,7 @@ func (c *fill) send(g *Gateway) {
 	// A stamp cannot stand for a time that leads, nor for one that may lie in an outage, as
 	// an expiry may, even in one that has yet to end. Replicas would refuse that. Nor can this
 	// region's, if another stamps it.
-	far := !g.env.Map.SetOf(c.parts[0].shard).Has(g.home)
+	far := g.isFar(c.Op)
 	if now := c.Token.Now; far || now > g.env.Present() || now > c.request.Cut[g.home] && !g.ledger.Uptime.Has(now) {
 		mvcc.CarryLead(&c.request.Write.Record, now)
 	} else {

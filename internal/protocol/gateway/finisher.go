@@ -37,16 +37,20 @@ func (g *Gateway) startFinisher(op *Op, a *atomicWrite) {
 	c.start(g)
 }
 
-// finishLater takes over from a client's write, whose last request is given.
-func (g *Gateway) finishLater(a *atomicWrite, last *wire.Request) {
+// finishLater takes over from a client's write, in the same region.
+func (g *Gateway) finishLater(a *atomicWrite, client *Op) {
 	op := &Op{Done: func(*Op) {}}
-	op.request = *last
+	op.request, op.far.homed, op.decidedIn = client.request, client.far.homed, client.decidedIn
 	g.startFinisher(op, a)
 }
 
-// apply gives keys their values, and then retires the commit record if a has that.
-func (g *Gateway) apply(a *atomicWrite, t token.Token) {
+// apply gives keys their values, and then retires the commit record if a has that. It does so where a client's Op
+// is made, unless that is nil.
+func (g *Gateway) apply(a *atomicWrite, t token.Token, client *Op) {
 	op := &Op{Token: t}
+	if client != nil {
+		op.far.homed, op.decidedIn = client.far.homed, client.decidedIn
+	}
 	g.clearUp(op)
 	op.request.Write.Step = wire.CommitStep
 	g.startFinisher(op, a)
@@ -77,6 +81,6 @@ func (g *Gateway) FinishWrite(mark mvcc.Mark, commit []byte, settled stamp.Vecto
 		return
 	}
 	if changes, err := wire.DecodeChanges(commit); err == nil && len(changes) > 0 {
-		g.apply(&atomicWrite{mark: mark, commit: commit, changes: changes}, g.tokenOf(settled))
+		g.apply(&atomicWrite{mark: mark, commit: commit, changes: changes}, g.tokenOf(settled), nil)
 	}
 }

@@ -106,7 +106,9 @@ func (g *Gateway) pastOf(d *dated) stamp.Time {
 
 // dateOf returns the least time for the version of a write without an ID. A loss would hide an earlier one.
 func (g *Gateway) dateOf(op *Op) stamp.Time {
-	if !g.late(op) {
+	if !g.late(op) && g.countsInHome(op) { // a write that its count has missed should beat it
+		return min(max(g.env.Now-g.sinceSubmit(op), lineOf(op).dated, g.env.Era+1), g.env.Now)
+	} else if !g.late(op) {
 		return g.env.Now
 	}
 	return min(max(g.arrival(op), lineOf(op).dated, g.env.Era+1), g.env.Now)

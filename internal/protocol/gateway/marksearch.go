@@ -53,7 +53,7 @@ func (g *Gateway) Conclude(check *MarkCheck) (unmark bool) {
 	}
 	if commit.Doubtful {
 		// Other keys may have been given their values, so this one must not keep its old one.
-		g.apply(&atomicWrite{mark: check.Mark, changes: []Change{{Key: check.Key, Delete: true}}}, check.op.Token)
+		g.apply(&atomicWrite{mark: check.Mark, changes: []Change{{Key: check.Key, Delete: true}}}, check.op.Token, nil)
 	}
 	return !commit.Doubtful
 }

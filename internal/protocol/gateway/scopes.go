@@ -70,14 +70,14 @@ func (g *Gateway) nextListed(from int) keyspace.Shard {
 // reports whether it did. It leaves only the parts of such keys unanswered.
 func (g *Gateway) refuseForScopes(op *Op) bool {
 	if g.env.Scopes == nil {
-		return false
+		return op.Kind == Decide && g.refuseForHomes(op)
 	}
 	var err error
 	for i := 0; i < len(op.Keys) && err == nil; i++ {
 		err = g.checkScope(op, op.Keys[i])
 	}
 	if err == nil {
-		return false
+		return g.refuseForHomes(op)
 	}
 	// A peer sends a newer table ahead of its answer.
 	if errors.Is(err, ErrAcrossScopes) && g.answeredSince < op.since {

@@ -114,5 +114,5 @@ var ErrLapsed = fmt.Errorf("%w", errUnacked)
 // committedTooLate reports whether a write or its marks were confirmed only after its ID had lapsed.
 // A result that has missed it may then have the higher version, so it must not be acknowledged.
 func (w *write) committedTooLate(g *Gateway) bool {
-	return w.past.Max()-g.env.Tuning.Grace >= w.version.Time
+	return !w.decides() && w.past.Max()-g.env.Tuning.Grace >= w.version.Time
 }

@@ -77,7 +77,10 @@ func (w *write) looked(g *Gateway) (ready bool) {
 	if w.readsVersions() && w.request.Verb != wire.Peek {
 		return g.fixVersion(w)
 	}
-	if w.yielded {
+	if w.yielded && g.mayCountTwice(w) {
+		g.refuse(w.Op, errOvertaken)
+		return false
+	} else if w.yielded {
 		g.endYield(w)
 	}
 	if w.readsToo {
@@ -158,6 +161,9 @@ func (g *Gateway) fixVersion(w *write) bool {
 	}
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
 	w.deadline = max(w.deadline, g.env.Mono+g.writeWait(w.Op))
+	if g.countsInHome(w.Op) {
+		g.countInHome(w)
+	}
 	return true
 }
 

@@ -46,6 +46,8 @@ type core struct {
 	tickAt, streamAt, tickedAt stamp.Time
 	// busyAt is when the node last had a client's work in hand.
 	busyAt stamp.Time
+	// fenceAt is when it may next poll the regions; see fence.go.
+	fenceAt stamp.Time
 	repairShare
 	pacing pacing
 }

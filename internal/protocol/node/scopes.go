@@ -21,6 +21,9 @@ func (n *outbox) hearScopes(table *topology.Scopes) {
 	if !n.env.HearScopes(table) {
 		return
 	}
+	for _, s := range n.replicas {
+		s.HearHomes()
+	}
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
 		if p := n.peers[id]; p.up {
 			n.sendScopes(p)
@@ -43,9 +46,9 @@ func (n *core) numberShards(table *topology.Scopes) {
 	}
 }
 
-// tickScopes looks for keys of the prefix whose scope is changing.
+// tickScopes sees to a change of homes, and looks for keys of the prefix whose scope is changing.
 func (n *core) tickScopes() {
-	if !n.env.Scopes.Changing() {
+	if n.tickFence(); !n.env.Scopes.Changing() {
 		return
 	}
 	budget := keysPerTick

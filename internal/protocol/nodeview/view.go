@@ -33,6 +33,8 @@ type View struct {
 	// Scopes is the newest table that the node has heard of.
 	Scopes *topology.Scopes
 	Tuning Tuning
+	// Fence is the node's latest poll of every region.
+	Fence Fence
 	// Mixed has the prefixes whose keys may depend on a value.
 	Mixed mixed.Set
 

@@ -22,14 +22,19 @@ func (s *acks) raiseBar(t stamp.Time) {
 		return
 	}
 	s.bar, s.gate.Bar, s.gate.Unsaved = t, t, true
+	s.dropWriters(func(e *mvcc.Entry) bool { return mvcc.Predates(&e.Record, t) })
+	s.journal.saveMeta()
+}
+
+// dropWriters sends elsewhere the writers of some entries that have yet to commit.
+func (s *acks) dropWriters(drops func(*mvcc.Entry) bool) {
 	s.writers = slices.DeleteFunc(s.writers, func(w writer) bool {
-		barred := mvcc.Predates(&s.own().after(w.seq - 1)[0].Entry().Record, t)
-		if barred {
+		dropped := drops(s.own().after(w.seq - 1)[0].Entry())
+		if dropped {
 			s.refuse(w.node, w.id, wire.Undecided)
 		}
-		return barred
+		return dropped
 	})
-	s.journal.saveMeta()
 }
 
 // barInForce returns the bar, or zero once it has stopped mattering.

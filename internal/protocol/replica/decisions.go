@@ -32,8 +32,10 @@ func (s *decisions) init() {
 
 // take accepts a call that has been screened as any write is.
 func (s *decisions) take(from topology.NodeID, req *wire.Request) {
-	switch {
-	case !s.neighbours.Serving(), s.gate.MayPredateLoss(req, 0): // a result's version may be of any age
+	switch unsure := s.gate.MayPredateLoss(req, 0); { // a result's version may be of any age
+	case unsure && deletes(req):
+		s.refuse(from, req.ID, wire.Raise)
+	case unsure, !s.neighbours.Serving():
 		s.refuse(from, req.ID, wire.Elsewhere)
 	default:
 		s.env.NoteDependent(req)

@@ -14,8 +14,10 @@ type HomeVerb string
 
 // The changes of homes.
 const (
-	// SetHome has Region decide the keys of Prefix. The empty prefix is the cluster's default.
+	// SetHome has Region write and decide the keys of Prefix. The empty prefix is the cluster's default.
 	SetHome HomeVerb = "set"
+	// FreeKeys lets every region write the keys of Prefix, which then take no decisions.
+	FreeKeys HomeVerb = "free"
 	// RemoveHome leaves the keys of Prefix to the next shorter rule.
 	RemoveHome HomeVerb = "remove"
 	// VacateRegion gives all that Region decides to other regions.
@@ -48,6 +50,7 @@ func (s *Scopes) ProposeHomes(change HomeChange, m *Map) (*Scopes, error) {
 	case s.Changing():
 		return nil, errors.New(m.DescribeChange())
 	}
+	homes.fence(base, new(s.Current().Homes))
 	homes.tidy(m)
 	next := s.next()
 	next.NextHomes = homes
@@ -69,6 +72,8 @@ func (h *Homes) apply(change HomeChange, set RegionSet, m *Map) error {
 	switch change.Do {
 	case SetHome:
 		return h.set(set, change.Prefix, change.Region, m)
+	case FreeKeys:
+		return h.choose(set, change.Prefix, Free, h.Of(set, change.Prefix, m).Region, m)
 	case RemoveHome:
 		return h.remove(set, change.Prefix, m)
 	case VacateRegion:
@@ -86,6 +91,10 @@ func (h *Homes) set(set RegionSet, prefix string, to stamp.Region, m *Map) error
 	if !set.Has(to) {
 		return fmt.Errorf("keys that begin with %q are kept only in %s, so their home must be there", prefix, m.Names(set))
 	}
+	return h.choose(set, prefix, Homed, to, m)
+}
+
+func (h *Homes) choose(set RegionSet, prefix string, mode Mode, to stamp.Region, m *Map) error {
 	if chosen := h.chosen(); prefix != "" && chosen.index(set, prefix) < 0 {
 		if err := checkNewPrefix(prefix); err != nil {
 			return err
@@ -94,14 +103,14 @@ func (h *Homes) set(set RegionSet, prefix string, to stamp.Region, m *Map) error
 			return fmt.Errorf("a cluster can have homes for %d prefixes", MaxHomes)
 		}
 	}
-	h.move(set, prefix, to, m)
+	h.move(set, prefix, mode, to, m)
 	return nil
 }
 
 // move gives a prefix a rule of its own. It inherits the waits of the rule that it had.
-func (h *Homes) move(set RegionSet, prefix string, to stamp.Region, m *Map) {
+func (h *Homes) move(set RegionSet, prefix string, mode Mode, to stamp.Region, m *Map) {
 	rule := h.Of(set, prefix, m)
-	rule.Prefix, rule.Follows = prefix, false
+	rule.Prefix, rule.Mode, rule.Follows = prefix, mode, false
 	rule.handTo(to, h.Epoch)
 	h.put(rule)
 	h.follow(m)
@@ -125,12 +134,14 @@ func (h *Homes) remove(set RegionSet, prefix string, m *Map) error {
 	return nil
 }
 
-// follow gives each rule that follows another the region of that one.
+// follow gives each rule that follows another the region and mode of that one.
 func (h *Homes) follow(m *Map) {
 	chosen := h.chosen()
 	for i := range h.List {
 		if rule := &h.List[i]; rule.Follows {
-			rule.handTo(chosen.Of(rule.Set, rule.Prefix, m).Region, h.Epoch)
+			leader := chosen.Of(rule.Set, rule.Prefix, m)
+			rule.Mode = leader.Mode
+			rule.handTo(leader.Region, h.Epoch)
 		}
 	}
 }
@@ -151,6 +162,7 @@ func (h *Homes) tidy(m *Map) {
 		h.List, surplus = slices.Delete(h.List, i, i+1), surplus-1
 		if rule.Waits != heir.Waits {
 			heir.FirstID = max(heir.FirstID, rule.FirstID, rule.Halt.At)
+			heir.Fence, heir.Moved = max(heir.Fence, rule.Fence), heir.Moved || rule.Moved
 			for r, epoch := range rule.Since {
 				heir.Since[r] = max(heir.Since[r], epoch)
 			}
@@ -176,7 +188,7 @@ func (h *Homes) vacate(r stamp.Region, m *Map) error {
 		}
 		heir, ok := h.heir(rule.Set, r, m)
 		if ok {
-			h.move(rule.Set, rule.Prefix, heir, m)
+			h.move(rule.Set, rule.Prefix, rule.Mode, heir, m)
 		} else if slices.Contains(m.Scopes.InUse(), rule.Set) {
 			return fmt.Errorf("no other open region can decide %s", m.DescribeHome(rule))
 		}

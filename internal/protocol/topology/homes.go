@@ -3,7 +3,6 @@ package topology
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -15,13 +14,14 @@ const (
 	maxFollowers = 64
 )
 
-// Home is a rule that says which region decides the keys that begin with Prefix, among
+// Home is a rule that says which region writes and decides the keys that begin with Prefix, among
 // those that Set holds. The rule with the longest prefix applies.
 type Home struct {
 	Set    RegionSet    `json:"set,omitempty"`
 	Prefix string       `json:"prefix"`
 	Region stamp.Region `json:"region"`
-	// Follows says that no operator has chosen Region, which is that of the next shorter rule.
+	Mode   Mode         `json:"mode,omitempty"`
+	// Follows says that no operator has chosen Region and Mode, which are those of the next shorter rule.
 	// The rule is there to keep its Waits from that one's other keys.
 	Follows bool `json:"follows,omitempty"`
 	Waits
@@ -35,10 +35,15 @@ type Waits struct {
 	// Halt is a loss in the shards of a former scope. Those may have lost the receipts of the calls up to FirstID.
 	Halt    Halt       `json:"halt,omitzero"`
 	FirstID stamp.Time `json:"first_id,omitempty"`
+	// Fence is the Epoch at which other regions last ceased to write these keys. Their home decides none of them until
+	// it has polled every region under that table, and holds what the poll found. Moved says that they had another
+	// home then, which may still be deciding. So this one takes no write either, until it has the releases.
+	Fence uint64 `json:"fence,omitempty"`
+	Moved bool   `json:"moved,omitempty"`
 }
 
-// Homes says where keys are decided. It is immutable once shared, and its zero value
-// gives every key the first region that holds it.
+// Homes says where keys are written and decided. It is immutable once shared, and in its
+// zero value every key is Undeclared, with the first region that holds it.
 //
 // A change is first proposed, and takes effect once two replicas of every group have the
 // proposal on their disks. No proposal is withdrawn: the next one builds on it.
@@ -62,21 +67,19 @@ func (s *Scopes) HomeOf(key []byte, m *Map) Home {
 	if s == nil {
 		return m.firstHome(Everywhere)
 	}
-	return s.Homes.Of(s.Of(key), string(key[:min(len(key), MaxPrefixBytes)]), m)
+	set := s.Of(key)
+	if rule := ruleFor(&s.Homes, set, key); rule != nil {
+		return *rule
+	}
+	return m.firstHome(set)
 }
 
 // Of returns the rule for a key that a set holds.
 func (h *Homes) Of(set RegionSet, key string, m *Map) Home {
-	var best *Home
-	for i := range h.List {
-		if rule := &h.List[i]; rule.Set == set && strings.HasPrefix(key, rule.Prefix) && (best == nil || len(rule.Prefix) > len(best.Prefix)) {
-			best = rule
-		}
+	if rule := ruleFor(h, set, key); rule != nil {
+		return *rule
 	}
-	if best == nil {
-		return m.firstHome(set)
-	}
-	return *best
+	return m.firstHome(set)
 }
 
 // chosen returns the rules that do not follow another.
@@ -89,10 +92,10 @@ func (h *Homes) chosen() *Homes {
 func (m *Map) firstHome(set RegionSet) Home {
 	for r, region := range m.Regions {
 		if set.Has(stamp.Region(r)) && (region == nil || !region.WoundDown) {
-			return Home{Set: set, Region: stamp.Region(r)}
+			return Home{Set: set, Region: stamp.Region(r), Mode: Undeclared}
 		}
 	}
-	return Home{Set: set}
+	return Home{Set: set, Mode: Undeclared}
 }
 
 // Owed returns the epoch that region r must release in each shard of a set.

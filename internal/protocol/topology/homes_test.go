@@ -89,7 +89,7 @@ func TestAHomeThatIsGoneMovesOnlyWhenResumed(t *testing.T) {
 func TestARegionThatAnEarlierReleaseWoundDownIsNoHome(t *testing.T) {
 	m := homely()
 	m.Scopes, m.Regions[0] = nil, &Region{Name: "a", Retired: true, WoundDown: true}
-	if got := m.homeOf("seat"); got != (Home{Region: 1}) {
+	if got := m.homeOf("seat"); got != (Home{Region: 1, Mode: Undeclared}) {
 		t.Errorf("the rule is %+v", got)
 	}
 }

@@ -47,7 +47,7 @@ func (h *Homes) Under(set RegionSet, prefix string, m *Map) []Home {
 }
 
 // rescoped returns the homes once a prefix has left one set for another. It keeps the homes that an operator
-// has chosen for it, if the new set has them. No release is awaited, since every replica has the fence.
+// has chosen for it, if the new set has them, and its homed keys stay homed. No release is awaited, since every replica has the fence.
 func (h *Homes) rescoped(from RegionSet, to Scope, left Handover, m *Map) Homes {
 	next := *h
 	next.List = slices.DeleteFunc(slices.Clone(h.List), func(rule Home) bool { return strings.HasPrefix(rule.Prefix, to.Prefix) })
@@ -58,13 +58,20 @@ func (h *Homes) rescoped(from RegionSet, to Scope, left Handover, m *Map) Homes 
 			chosen = h.chosen().Of(from, to.Prefix, m).Prefix != ""
 		}
 		next.List = append(next.List, Home{
-			Set: to.Regions, Prefix: max(rule.Prefix, to.Prefix), Region: rule.Region, Waits: h.waitsAfter(&rule, left, m),
+			Set: to.Regions, Prefix: max(rule.Prefix, to.Prefix), Region: rule.Region, Mode: rule.Mode, Waits: h.waitsAfter(&rule, left, m),
 			Follows: !chosen || !to.Regions.Has(rule.Region) || !m.Live(rule.Region),
 		})
 	}
-	chosen := next.chosen()
-	for i, rule := range next.List[kept:] {
-		next.List[kept+i].Region = chosen.Of(rule.Set, rule.Prefix, m).Region
+	moved := next.List[kept:]
+	slices.SortStableFunc(moved, func(a, b Home) int { return len(a.Prefix) - len(b.Prefix) })
+	for i := range moved {
+		rule := &moved[i]
+		leader := next.chosen().Of(rule.Set, rule.Prefix, m)
+		if rule.Region = leader.Region; rule.Mode != Undeclared && (rule.Mode == Homed) != m.Homed(leader) {
+			rule.Follows = false
+		} else {
+			rule.Mode = leader.Mode
+		}
 	}
 	next.tidy(m)
 	return next

@@ -16,7 +16,7 @@ type Watch struct {
 }
 
 // Decision has the rest of a DecideStep. Its Record has the call's ID for a version and its
-// command for a value, and Above is its token's time.
+// command for a value, and Above is its token's time. Or it is the tombstone of a delete that is to be counted.
 type Decision struct {
 	// Reflects is how far the home's own writes must be reflected. The request's Cut also
 	// covers the session's latest writes of other keys, which need not be waited for.
@@ -38,8 +38,13 @@ type Decision struct {
 	Wanted     stamp.Time
 	AfterPause bool
 	// Date is when it counts as made. If that is zero, it counts as made when it runs.
-	Date  stamp.Version
+	Date stamp.Version
+	// Watch is the call's condition. In a delete it tells of a write that is only in a commit record.
 	Watch *Watch
+	// Retimes says that it only changes the TTL of a decided value, which a free key may have been left with.
+	Retimes bool
+	// RisesUntil is the time up to which a delete may take a higher version, to beat a write that it finds.
+	RisesUntil stamp.Time
 }
 
 // What it reads is the caller's to keep.
@@ -49,8 +54,9 @@ func (m *Decision) walk(c *codec) {
 	c.time(&m.Reflects)
 	c.time(&m.Until)
 	c.time(&m.Wanted)
+	c.time(&m.RisesUntil)
 	c.version(&m.Date)
-	if c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &m.AfterPause, &watches); !watches {
+	if c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &m.AfterPause, &m.Retimes, &watches); !watches {
 		m.Watch = nil
 		return
 	}
@@ -88,6 +94,10 @@ type Succession struct {
 	Past stamp.Vector
 	// Epoch is that of the table of homes, and Released that of the region's last release since LostAt.
 	Epoch, Released uint64
+	// Fenced is the epoch under which every region was last polled, since LostAt. Past covers what that found.
+	Fenced uint64
+	// Unused says that no batch so far has done more than count deletes.
+	Unused bool
 	// LostAt is the shard's last loss of data that its deciders have known of.
 	LostAt stamp.Time
 }
@@ -101,7 +111,10 @@ type Receipt struct {
 }
 
 func (m *Proposal) walkHead(c *codec) {
-	c.flags(&m.Open, &m.Releases)
+	fenced := m.Fenced != 0
+	if c.flags(&m.Open, &m.Releases, &m.Unused, &fenced); fenced {
+		c.uint(&m.Fenced)
+	}
 	c.uint(&m.Number)
 	c.uint(&m.Oldest)
 	c.uint(&m.Epoch)

@@ -25,11 +25,20 @@ func (c *codec) homes(h *topology.Homes, hasHalts bool) {
 			c.uint(&rule.Since[r])
 		}
 		if hasHalts {
-			c.flags(&rule.Follows)
+			c.declaration(rule)
 			c.time(&rule.FirstID)
 			c.time(&rule.Halt.At)
 			small(c, &rule.Halt.Region, stamp.MaxRegions)
 			c.require(!rule.Follows || rule.Prefix != "")
 		}
+	}
+}
+
+// declaration walks how a rule's keys are written. A rule of an earlier release has only Follows, and so is Homed.
+func (c *codec) declaration(rule *topology.Home) {
+	more := rule.Mode != topology.Homed || rule.Fence != 0
+	if c.flags(&rule.Follows, &rule.Moved, &more); more {
+		small(c, &rule.Mode, int(topology.Modes))
+		c.uint(&rule.Fence)
 	}
 }

@@ -39,6 +39,8 @@ type Call struct {
 	// did not run. Any other call takes effect once or never.
 	Certain bool
 	Reply   []byte
+	// Counted says that a delete has said that the key had a value.
+	Counted bool
 	// After has a bit for each call that must come first, and Since and Until bound the cluster's time.
 	After        uint64
 	Since, Until stamp.Time
@@ -154,7 +156,7 @@ func (h *KeyHistory) outcomes(c *Call, old content) (all []outcome) {
 			next = content{found: s.Found, kind: s.Type, value: string(s.Value), deadline: s.Deadline}
 			next.mayVanish = s.Found && (c.Way == Filled || c.Way == Blind && h.Evicting || c.Way == Retimed && found.mayVanish)
 		}
-		watched := c.Watched == nil || found.is(c.Watched)
+		watched := (c.Watched == nil || found.is(c.Watched)) && (found.found || !c.Counted)
 		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate|c.Outdates != 0 && runner.Deleted())) {
 			all = append(all, outcome{found, next, changed || runner.Deleted()})
 		}

@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A write of a homed key takes all its rounds in that key's home; see topology.Mode. From another region
+// its parts are far, and it is answered as a decision is, once this region shows it. Free keys that are
+// written together with homed ones go along.
+
+var (
+	// ErrAcrossHomes refuses an atomic write that no one region may make.
+	ErrAcrossHomes = errors.New("ERR the keys of one atomic write must have the same home or none, and these are homed in different regions; nothing was written")
+	// ErrFree refuses a decision on a free key. The error that wraps it says how to give the key a home.
+	ErrFree = errors.New("ERR this command is a decision, and its key has no home; nothing was done")
+
+	errHomesUnsure = fmt.Errorf("%w this node may have missed a change of homes; nothing was done", ErrTryAgain)
+)
+
+// homing is what an Op knows of the home of its keys, which is its decidedIn.
+type homing struct {
+	// homed says that it has one, and mixed that some of its keys are free.
+	homed, mixed bool
+	// outbidding says that it waits for the versions of those, and outbid that it has them.
+	outbidding, outbid bool
+}
+
+// inHome reports whether the Op's round goes to its decidedIn.
+func (op *Op) inHome() bool { return op.far.homed || op.decides() }
+
+// findHome routes a write by the node's table.
+func (g *Gateway) findHome(op *Op) error {
+	h := &op.far.homing
+	h.homed, h.mixed = false, false
+	for _, key := range op.Keys {
+		switch r, homed := g.env.Scopes.WrittenIn(key); {
+		case !homed:
+			h.mixed = true
+		case h.homed && r != op.decidedIn:
+			return ErrAcrossHomes
+		default:
+			h.homed, op.decidedIn = true, r
+		}
+	}
+	if !h.homed {
+		return nil
+	}
+	return cmp.Or(g.checkHome(op.decidedIn), g.checkShowable(op))
+}
+
+// refuseForHomes routes an Op that is to begin, or else ends or holds it, and reports whether it did that.
+func (g *Gateway) refuseForHomes(op *Op) bool {
+	var err error
+	if op.Kind == Decide {
+		err = g.checkHomed(op.Keys[0])
+	} else if op.is(writes|forWrites) && g.env.Scopes.HasHomes() {
+		err = g.findHome(op)
+	}
+	switch {
+	case err == nil:
+		return op.is(writes|forWrites) && g.outbidsFreeKeys(op)
+	case errors.Is(err, ErrTryAgain), errors.Is(err, ErrBusy):
+		g.split(op)
+		for i := range op.parts { // a run's other writes can go on
+			p := &op.parts[i]
+			p.done = !slices.ContainsFunc(op.keys[p.first:p.end], g.isHomedAbroad)
+		}
+		g.refuse(op, err)
+	case g.answeredSince < op.since: // a peer sends a newer table ahead of its answer
+		g.network.AskTheTime(op.since)
+		op.heldFor = errHomesUnsure
+	default:
+		g.finish(op, err)
+	}
+	return true
+}
+
+func (g *Gateway) isHomedAbroad(key []byte) bool {
+	r, homed := g.env.Scopes.WrittenIn(key)
+	return homed && r != g.home
+}
+
+// checkHomed refuses a decision on a free key.
+func (g *Gateway) checkHomed(key []byte) error {
+	table, m := g.env.Scopes, g.env.Map
+	if !table.Frees(key, m) {
+		return nil
+	}
+	rule := table.HomeOf(key, m)
+	if _, coming := table.WrittenIn(key); coming && !m.Homed(rule) {
+		return fmt.Errorf("%w the key is being given a home; nothing was done; %s", ErrTryAgain, topology.UnfinishedHomes)
+	}
+	prefix, home := max(topology.SuggestPrefix(key), rule.Prefix), g.home
+	for _, scope := range table.Current().List {
+		if scope.Covers(key) {
+			prefix = max(prefix, scope.Prefix)
+		}
+	}
+	if !rule.Set.Has(home) {
+		home = rule.Region
+	}
+	return fmt.Errorf("%w; run: waypoint home set %q %s", ErrFree, prefix, g.regionName(home))
+}
+
+// outbidsFreeKeys reports whether a plain write waits for the versions that its free keys have in this
+// region. It must beat those, and the home to which it goes may not have them yet.
+func (g *Gateway) outbidsFreeKeys(op *Op) bool {
+	h := &op.far.homing
+	if !h.homed || !h.mixed || h.outbid || op.decidedIn == g.home || !op.Plain {
+		return false
+	}
+	if op.heldFor = errReadLate; h.outbidding {
+		return true
+	}
+	free := &Op{Kind: Outbid, Plain: true, Token: op.Token, Place: op.Place, Waited: op.Waited}
+	for _, key := range op.Keys {
+		if !g.isHomedAbroad(key) {
+			free.Keys = append(free.Keys, slices.Clone(key))
+		}
+	}
+	slot, since := op.slot, op.since
+	free.Done = func(*Op) {
+		if slot < len(g.ops) && g.ops[slot] == op && op.since == since { // it has not timed out
+			h.outbidding, h.outbid = false, free.Err == nil
+			op.Token.Now, op.Beats = max(op.Token.Now, free.Token.Now), max(op.Beats, free.Beats)
+		}
+	}
+	h.outbidding = true
+	g.Submit(free)
+	return true
+}
+
+// retake sends a round of writes again, which a replica has refused since their home is another, or is not ready.
+// They keep their version, so a copy that was logged first does no harm.
+func (w *write) retake(g *Gateway) {
+	if w.request.Verb != wire.Write {
+		w.look.retake(g)
+		return
+	}
+	was, counted := w.writtenIn(g), w.decides()
+	if g.findHome(w.Op) != nil {
+		g.refuse(w.Op, errUnacked)
+		return
+	}
+	moved := w.writtenIn(g) != was
+	if counted && moved && g.countsInHome(w.Op) {
+		g.countInHome(w)
+	} else if counted {
+		w.request.Write.Step = wire.Single
+	}
+	w.parts = slices.DeleteFunc(w.parts, func(p part) bool { return !p.raised })
+	w.request.Cut.Merge(&w.past)
+	w.request.Write.Homebound = false
+	queued := len(g.ready)
+	if g.startRound(w.Op, wire.Write); !moved && !counted {
+		g.ready = g.ready[:queued] // it is sent at the next tick
+	}
+}
+
+func (op *Op) writtenIn(g *Gateway) stamp.Region {
+	if op.far.homed {
+		return op.decidedIn
+	}
+	return g.home
+}
+
+// countsInHome reports whether an Op is a delete whose count must be exact.
+func (g *Gateway) countsInHome(op *Op) bool {
+	return op.Kind == Del && op.Plain && !op.yielded && op.Revision == 0 && g.env.Scopes.IsHomed(op.Keys[0], g.env.Map)
+}
+
+// countInHome has the decider of such a delete's key log it, and count it; see decider/deletes.go.
+func (g *Gateway) countInHome(w *write) {
+	w.decidedIn = g.env.Scopes.HomeOf(w.Keys[0], g.env.Map).Region
+	args := &w.request.Write
+	args.Step, args.Homebound = wire.DecideStep, false
+	args.Decision = wire.Decision{
+		Reflects: w.Token.Cut[w.decidedIn], MarksResolved: true, Unnamed: true, Wanted: w.version.Time, AfterPause: true,
+		// If it has found nothing, one more report brings the writes that were on their way, and that it will erase.
+		Fresh: w.Results[0].Found,
+	}
+	if !g.late(w.Op) || w.Far {
+		args.Decision.RisesUntil = g.env.Now + leastPatience
+	}
+	if w.decidedIn != g.home {
+		args.Decision.RisesUntil += g.farTrip(w.decidedIn)
+	}
+	if w.unapplied != nil {
+		args.Decision.Watch = &wire.Watch{Found: w.Results[0].Found, Version: w.unapplied.mark.Version}
+	}
+	w.deadline += 2 * g.writeWait(w.Op) // it takes up to three more trips within its group
+}
+
+// mayCountTwice reports whether a delete that has yielded would count a homed value, though
+// what hides it may have taken that value too: another delete, or a decision.
+func (g *Gateway) mayCountTwice(w *write) bool {
+	hider := w.Results[0].outline
+	return w.Kind == Del && w.yielding.found && g.env.Scopes.IsHomed(w.Keys[0], g.env.Map) &&
+		hider != nil && (hider.Flags&mvcc.Dead != 0 || mvcc.Decided(hider))
+}
+
+// sinceSubmit returns how long the gateway has had an Op.
+func (g *Gateway) sinceSubmit(op *Op) stamp.Time { return g.env.Mono - op.since - op.Waited }
