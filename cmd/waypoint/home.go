@@ -7,8 +7,9 @@ import (
 )
 
 type homeCmd struct {
-	Set    homeSetCmd    `cmd:"" help:"Decide the keys that begin with a prefix in one region."`
-	List   homeListCmd   `cmd:"" help:"Show which region decides which keys."`
+	Set    homeSetCmd    `cmd:"" help:"Write and decide the keys that begin with a prefix in one region."`
+	Free   homeFreeCmd   `cmd:"" help:"Let every region write the keys of a prefix, which then take no decisions."`
+	List   homeListCmd   `cmd:"" help:"Show which keys have a home, and where."`
 	Remove homeRemoveCmd `cmd:"" help:"Leave a prefix to the next shorter rule, or to the default."`
 	Resume homeResumeCmd `cmd:"" help:"Let shards decide again after a loss of data."`
 }
@@ -20,11 +21,20 @@ type homeSetCmd struct {
 }
 
 func (*homeSetCmd) Help() string {
-	return `Conditional writes, counters, hashes, sets and scripts run in their key's home. From another region, each costs a round trip there. The keys may be in use while their home moves. Every region must answer.`
+	return `Conditional writes, counters, hashes, sets and scripts need their key to have a home, unless the cluster has one region. Every write of such a key is made there, and every region reads it. The keys may be in use meanwhile. Every region must answer.`
 }
 
 func (c *homeSetCmd) Run(ctx context.Context) error {
 	return c.administer("", func(a *admin.Admin) error { return a.SetHome(ctx, c.Prefix, c.Region) })
+}
+
+type homeFreeCmd struct {
+	clusterFlags
+	Prefix string `arg:"" help:"The start of the keys. It may be longer than a prefix that has a home. An empty one sets the cluster's default."`
+}
+
+func (c *homeFreeCmd) Run(ctx context.Context) error {
+	return c.administer("", func(a *admin.Admin) error { return a.FreeKeys(ctx, c.Prefix) })
 }
 
 type homeListCmd struct{ clusterFlags }

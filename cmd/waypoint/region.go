@@ -14,11 +14,23 @@ type regionCmd struct {
 
 type regionAddCmd struct {
 	clusterFlags
-	Name string `arg:"" help:"The --region of the new nodes."`
+	Name  string `arg:"" help:"The --region of the new nodes."`
+	Homed bool   `xor:"others" help:"Keys with no rule of 'waypoint home' stay homed: they take decisions, and only their home writes them."`
+	Free  bool   `xor:"others" help:"Those keys become free: every region writes them, and they take no decisions."`
+}
+
+func (*regionAddCmd) Help() string {
+	return `In a cluster of one region, every key takes decisions. If it has made any, its second region needs --homed or --free.`
 }
 
 func (c *regionAddCmd) Run(ctx context.Context) error {
-	return c.administer(c.Name, func(a *admin.Admin) error { return a.AddRegion(ctx, c.Name) })
+	others := admin.Unchosen
+	if c.Homed {
+		others = admin.StayHomed
+	} else if c.Free {
+		others = admin.BecomeFree
+	}
+	return c.administer(c.Name, func(a *admin.Admin) error { return a.AddRegion(ctx, c.Name, others) })
 }
 
 type regionRetireCmd struct {

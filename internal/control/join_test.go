@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
@@ -201,7 +202,7 @@ func TestAddAndRetireRegion(t *testing.T) {
 		start(added...)
 		time.Sleep(10 * time.Second)
 		c.expect("map before the invitation", added[0].snapshot().view, (*topology.Map)(nil))
-		c.must(old[3].admin().AddRegion(c.Context(), "c"))
+		c.must(old[3].admin().AddRegion(c.Context(), "c", admin.Unchosen))
 
 		// The registrar's work passes on with its region.
 		c.must(old[3].admin().RetireRegion(c.Context(), "a"))

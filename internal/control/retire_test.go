@@ -95,7 +95,7 @@ func TestAddingARegionWaitsForItsCopies(t *testing.T) {
 		added := c.define("c", 1, 3, 3)
 		c.starve(1<<old[0].state().Index, added[2])
 		start(added...)
-		addition := c.begin(func(ctx context.Context) error { return old[0].admin().AddRegion(ctx, "c") })
+		addition := c.begin(func(ctx context.Context) error { return old[0].admin().AddRegion(ctx, "c", admin.Unchosen) })
 		addition.waits()
 		c.starve(1<<gone, added[2])
 		addition.waits()
@@ -110,7 +110,7 @@ func TestAddingARegionWaitsForWhatOthersHaveOfASilentOne(t *testing.T) {
 		silent, added := old[3:], c.launch(3, "c")
 		c.starve(1<<silent[0].state().Index, added...)
 		c.cut(1, silent...)
-		addition := c.begin(func(ctx context.Context) error { return added[0].admin().AddRegion(ctx, "c") })
+		addition := c.begin(func(ctx context.Context) error { return added[0].admin().AddRegion(ctx, "c", admin.Unchosen) })
 		addition.waits()
 		c.starve(0, added...)
 		c.must(addition.result())
@@ -124,7 +124,7 @@ func TestAnInvitationOutlastsTheRegistrar(t *testing.T) {
 		if asked.state().Index == 0 {
 			registrar, asked = asked, registrar
 		}
-		addition := c.begin(func(ctx context.Context) error { return asked.admin().AddRegion(ctx, "c") })
+		addition := c.begin(func(ctx context.Context) error { return asked.admin().AddRegion(ctx, "c", admin.Unchosen) })
 		addition.waits()
 		c.must(asked.retires(registrar.cfg.Region).result())
 		c.seeds = []string{asked.cfg.Self.PeerAddr}
@@ -146,7 +146,7 @@ func TestAClosedRegionIsNoHeir(t *testing.T) {
 		c.refused(list[3].retires("a").result(), `no region but "a"`)
 		c.refused(list[3].admin().RetireGone(c.Context(), admin.Gone{Regions: []string{"a"}, AbandonScopes: true}), `no region but "a"`)
 
-		c.must(asked.admin().AddRegion(c.Context(), "b"))
+		c.must(asked.admin().AddRegion(c.Context(), "b", admin.Unchosen))
 		c.expect("closed", list[3].state().Closed, false)
 		c.must(list[3].retires("a").result())
 	})
@@ -185,7 +185,7 @@ func TestAClosedRegionOutlivesItsHeir(t *testing.T) {
 		}
 		a, gone := closed.admin(), registrar[0].cfg.Region
 		c.refused(a.RetireGone(c.Context(), goneRegions(gone)), "takes clients")
-		c.must(a.AddRegion(c.Context(), closed.cfg.Region))
+		c.must(a.AddRegion(c.Context(), closed.cfg.Region, admin.Unchosen))
 		c.must(a.RetireGone(c.Context(), goneRegions(gone)))
 	})
 }
@@ -194,7 +194,7 @@ func TestARegionThatWasOpenMeanwhileIsNotRetired(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b")
 		a := list[0].hooked(control.DoRetire, func() {
-			c.must(list[1].admin().AddRegion(c.Context(), "b"))
+			c.must(list[1].admin().AddRegion(c.Context(), "b", admin.Unchosen))
 			list[1].closes("b")
 		})
 		c.refused(a.RetireRegion(c.Context(), "b"), "opened again")

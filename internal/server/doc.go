@@ -15,7 +15,7 @@
 //
 //	WP.* commands            causal, localread, atomic, fill, ticket, messageid, barrier, dump
 //	plain commands           plain, plaintoken, expire, multi, writeplan, scan; held, heldreads and heldwrites for runs
-//	decisions, other types   onekey, helddecisions, decidedmulti, scripts, djangoincr
+//	decisions, other types   onekey, helddecisions, decidedmulti, scripts, djangoincr, homes
 //	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region
 //	to the host and back     backend, request, form, submit, deliver; timing counts them
 //	who may do what          access, scopes

@@ -17,12 +17,14 @@ type form struct {
 type style uint8
 
 const (
-	asMGet    style = iota // a string, and nil for any other type
-	asGet                  // a string, and WRONGTYPE for any other type
-	asStored               // the bytes of any type
-	asOutcome              // what a command makes of the value; see outcomes.go
-	asReady                // the Result is that reply
-	asDecided              // the Result is a decision's reply
+	asMGet      style = iota // a string, and nil for any other type
+	asGet                    // a string, and WRONGTYPE for any other type
+	asStored                 // the bytes of any type
+	asOutcome                // what a command makes of the value; see outcomes.go
+	asReady                  // the Result is that reply
+	asDecided                // the Result is a decision's reply
+	asRetimed                // whether the key had a value
+	asPersisted              // whether it had one with a TTL
 )
 
 func outcomeOf(key, command []byte, now stamp.Time) form {
@@ -40,6 +42,10 @@ func (f form) append(dst []byte, v resp.Version, r *gateway.Result) []byte {
 		return resp.AppendBulk(dst, r.Value)
 	case f.style == asDecided:
 		return keycmd.Reply(r.Value).AppendRESP(dst, v)
+	case f.style == asRetimed && r.Found, f.style == asPersisted && r.Found && r.Expires != 0:
+		return resp.AppendInt(dst, 1)
+	case f.style == asRetimed, f.style == asPersisted:
+		return resp.AppendInt(dst, 0)
 	case f.style == asReady:
 		return append(dst, r.Value...)
 	case f.style == asGet && r.Found:

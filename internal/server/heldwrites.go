@@ -41,7 +41,7 @@ func (c *plainSession) holdWrite(q queued) error {
 func (c *plainSession) runWrites() {
 	h := &c.held
 	switch {
-	case h.goesTogether():
+	case h.goesTogether() && !c.countsInTurn():
 		c.writeTogether()
 	case len(h.writes) == 1 || slices.ContainsFunc(h.writes, func(q queued) bool { return q.verb != setVerb || len(q.changes) > 1 }):
 		c.writeInTurn(false, nil, nil)

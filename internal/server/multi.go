@@ -211,7 +211,8 @@ func (c *plainSession) exec([][]byte) error {
 func (c *plainSession) execWrites(queue []queued) error {
 	plan := planWrites(queue, c.host.Now())
 	var err error
-	if len(plan.changes) == 0 && len(plan.expiries) == 1 {
+	loneDelete := len(queue) == 1 && queue[0].verb == delVerb && len(plan.changes) == 1
+	if len(plan.changes) == 0 && len(plan.expiries) == 1 || loneDelete {
 		plan.counts[0], err = c.write(&queue[0], false)
 	} else {
 		err = c.execPlan(plan, queue)

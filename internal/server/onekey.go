@@ -39,6 +39,11 @@ func (c *conn) wpDo(args [][]byte) (err error) {
 	if err = c.takeID(r, args[4]); err != nil {
 		return err
 	}
+	if retimes, err := c.retimesFreeKey(r, args[1], args[5], args[6:]); err != nil {
+		return err
+	} else if retimes {
+		return c.start(r, gateway.Expire, args[1:2], args[2])
+	}
 	if name, rest := args[5], args[6:]; runsScript(name) {
 		r.buf, err = c.server.encodeScript(r.buf, name, rest)
 	} else {

@@ -25,6 +25,7 @@ func (r *rig) increment(cache *client.Client, within time.Duration) (int64, erro
 func TestACounterStaysExactWhileItsHomeMovesAndRetires(t *testing.T) {
 	r := small(t, 2)
 	r.serve("eu-west", 1, 3)
+	r.run("home", "set", "", "us-east")
 	r.run("region", "add", "eu-west")
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -65,9 +66,10 @@ func TestACounterStaysExactWhileItsHomeMovesAndRetires(t *testing.T) {
 func TestACounterWhoseHomeIsGoneWaitsForTheOperator(t *testing.T) {
 	r := small(t, 2)
 	cache := r.Client("us-east-1")
-	if list, _ := r.try("home", "list"); list != "all other keys  us-east\n" {
-		t.Error("the default home is not the first region")
+	if list, _ := r.try("home", "list"); list != "all other keys  free\n" {
+		t.Error("keys with no rule are not free")
 	}
+	r.run("home", "set", "", "us-east")
 	r.run("home", "set", "count:", "us-west")
 	r.killRegion("us-west")
 	r.run("region", "retire", "us-west", "--gone")

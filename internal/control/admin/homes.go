@@ -13,7 +13,17 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// ListHomes prints each rule with the region that decides its keys.
+// OtherKeys says what becomes of the keys that have no rule, as a region is added.
+type OtherKeys uint8
+
+// Unchosen leaves them as they are, or frees them if the cluster has one region and has made no decisions.
+const (
+	Unchosen OtherKeys = iota
+	StayHomed
+	BecomeFree
+)
+
+// ListHomes prints each rule with the home of its keys.
 func (a *Admin) ListHomes(ctx context.Context) error {
 	m, err := a.cluster(ctx)
 	if err != nil {
@@ -24,7 +34,7 @@ func (a *Admin) ListHomes(ctx context.Context) error {
 	slices.SortStableFunc(rules, func(a, b topology.Home) int { return cmp.Compare(b.Prefix, a.Prefix) })
 	lines := tabwriter.NewWriter(a.Out, 0, 0, 2, ' ', 0)
 	for _, rule := range rules {
-		fmt.Fprintf(lines, "%s\t%s\n", m.DescribeHome(rule), m.Regions[rule.Region].Name)
+		fmt.Fprintf(lines, "%s\t%s\n", m.DescribeHome(rule), m.HomeName(rule))
 	}
 	if err := lines.Flush(); err != nil {
 		return err
@@ -55,7 +65,7 @@ func (a *Admin) sayHalts(ctx context.Context) error {
 	return nil
 }
 
-// SetHome has a region decide the keys that begin with prefix.
+// SetHome has a region write and decide the keys that begin with prefix.
 func (a *Admin) SetHome(ctx context.Context, prefix, name string) error {
 	m, err := a.cluster(ctx)
 	if err != nil {
@@ -68,6 +78,11 @@ func (a *Admin) SetHome(ctx context.Context, prefix, name string) error {
 	return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.SetHome, Prefix: prefix, Region: r})
 }
 
+// FreeKeys lets every region write the keys that begin with prefix. They then take no decisions.
+func (a *Admin) FreeKeys(ctx context.Context, prefix string) error {
+	return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.FreeKeys, Prefix: prefix})
+}
+
 // RemoveHome leaves the keys that begin with prefix to the next shorter rule.
 func (a *Admin) RemoveHome(ctx context.Context, prefix string) error {
 	return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.RemoveHome, Prefix: prefix})
@@ -78,13 +93,60 @@ func (a *Admin) changeHomeOf(ctx context.Context, change topology.HomeChange) er
 	if err != nil {
 		return err
 	}
+	if err := a.awaitKeys(ctx); err != nil {
+		return err
+	}
 	a.sayHome(m, change.Prefix)
 	return a.sayHalts(ctx)
 }
 
+// awaitKeys waits until each home can decide the keys that the table gives it.
+func (a *Admin) awaitKeys(ctx context.Context) error {
+	return poll(ctx, func() (bool, error) {
+		m, err := a.cluster(ctx)
+		if err != nil {
+			return false, err
+		}
+		version := m.Scopes.Current().Version
+		return a.everyGroup(ctx, func(s node.ScopesStatus) bool { return !version.After(s.Version) && !s.AwaitsKeys })
+	})
+}
+
 func (a *Admin) sayHome(m *topology.Map, prefix string) {
-	rule := m.Scopes.HomeOf([]byte(prefix), m)
-	a.say("%s are decided in %s", m.DescribeHome(topology.Home{Prefix: prefix}), m.Regions[rule.Region].Name)
+	keys := m.DescribeHome(topology.Home{Prefix: prefix})
+	if rule := m.Scopes.HomeOf([]byte(prefix), m); m.Homed(rule) {
+		a.say("%s are written and decided in %s", keys, m.HomeName(rule))
+	} else {
+		a.say("%s are free: every region that keeps them writes them, and they take no decisions", keys)
+	}
+}
+
+// chooseHomes comes before a cluster's second region. Until then, all its keys are homed without a rule.
+// It refuses if the cluster has made decisions, and the operator has not said what becomes of those keys.
+func (a *Admin) chooseHomes(ctx context.Context, others OtherKeys) error {
+	m, err := a.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	rule := m.Scopes.LatestHomes().Of(topology.Everywhere, "", m)
+	switch {
+	case others == StayHomed:
+		return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.SetHome, Region: rule.Region})
+	case others == BecomeFree:
+		return a.FreeKeys(ctx, "")
+	case rule.Mode != topology.Undeclared || !m.Homed(rule):
+		return nil
+	}
+	regions, err := a.surveyOthers(ctx)
+	if err != nil || !slices.ContainsFunc(regions, func(r region) bool {
+		return r.any(func(node *control.Report) bool { return node.Vitals.Scopes.Decided })
+	}) {
+		return err
+	}
+	home := m.HomeName(rule)
+	return control.RefusedError(fmt.Sprintf("this cluster makes decisions, such as locks and counters, and with a second region only keys that have a home take those. "+
+		"Give --homed to go on writing every key in %s. Or run `waypoint home set PREFIX %s` for each prefix that takes decisions, and give --free to let every region write the rest",
+		home, home))
 }
 
 // ResumeHomes lets shards decide again after the losses so far, and gives the homes of

@@ -15,12 +15,16 @@ import (
 // AddRegion lets a new region's nodes found it, and waits until it serves, with all that the
 // others had written by then. A region that a retirement has closed is opened again, which
 // needs no other.
-func (a *Admin) AddRegion(ctx context.Context, name string) error {
+func (a *Admin) AddRegion(ctx context.Context, name string, others OtherKeys) error {
 	regions, err := a.live(ctx)
 	if err != nil {
 		return err
 	}
-	if named(regions, name) != nil {
+	if named(regions, name) == nil {
+		if err := a.chooseHomes(ctx, others); err != nil {
+			return err
+		}
+	} else {
 		if opened, err := a.open(ctx, name); opened || err != nil {
 			return err
 		}

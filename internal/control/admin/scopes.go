@@ -145,7 +145,7 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 func (a *Admin) sayMovedHomes(before, m *topology.Map, prefix string) {
 	table := before.Scopes.Current()
 	for _, rule := range table.Homes.Under(before.Scopes.Regions(prefix), prefix, before) {
-		if keys := max(rule.Prefix, prefix); m.Scopes.HomeOf([]byte(keys), m).Region != rule.Region {
+		if keys := max(rule.Prefix, prefix); m.HomeName(m.Scopes.HomeOf([]byte(keys), m)) != before.HomeName(rule) {
 			a.sayHome(m, keys)
 		}
 	}

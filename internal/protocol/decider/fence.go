@@ -1,6 +1,8 @@
 package decider
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -69,4 +71,18 @@ func (d *Decider) Released(rule *topology.Home) bool {
 		d.released[r] = epoch
 	}
 	return true
+}
+
+// Awaited reports whether some keys of this region are on their way to it: they wait for a poll or a release, and for no operator.
+func (d *Decider) Awaited() bool {
+	if !d.Env.Scopes.HasHomes() || d.Halted() {
+		return false
+	}
+	fenced := wire.ProposalHead(d.Replica.Highest(d.proposalKey).Value).Fenced
+	return slices.ContainsFunc(d.homes().List, func(rule topology.Home) bool {
+		if rule.Set != d.Regions || rule.Region != d.home || rule.Mode != topology.Homed || d.unreleased(&rule).At != 0 {
+			return false
+		}
+		return rule.Fence > fenced && d.holdsRetired() || d.awaitsRelease(&rule)
+	})
 }

@@ -71,6 +71,9 @@ type ScopesStatus struct {
 	// HaltedAt is the time of the latest loss that halted one.
 	Halted   []keyspace.Shard `json:"halted,omitempty"`
 	HaltedAt stamp.Time       `json:"halted_at,omitempty"`
+	// Decided says that the node knows of decisions in its region, and AwaitsKeys that a change of homes has yet to bring it some keys.
+	Decided    bool `json:"decided,omitempty"`
+	AwaitsKeys bool `json:"awaits_keys,omitempty"`
 	// Vacancy is zero unless a change is under way.
 	Vacancy replica.Vacancy `json:"vacancy,omitempty"`
 	// Left is what the replicas that the prefix leaves have lost.
@@ -95,6 +98,8 @@ func (n *core) scopesStatus() ScopesStatus {
 	table := n.env.Scopes
 	status := ScopesStatus{Table: table, Version: table.Current().Version, Durable: table != nil && n.env.ScopesDurable()}
 	for _, s := range n.replicas {
+		decided, awaited := s.HomesStatus()
+		status.Decided, status.AwaitsKeys = status.Decided || decided, status.AwaitsKeys || awaited
 		at, felt := s.HaltedAt()
 		if status.HaltedAt = max(status.HaltedAt, at); felt {
 			status.Halted = append(status.Halted, s.Shard())

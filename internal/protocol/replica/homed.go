@@ -43,3 +43,9 @@ func (s *Replica) HearHomes() {
 		s.acks.dropWriters(func(e *mvcc.Entry) bool { return !s.decisions.takesRecord(e.Key, &e.Record) })
 	}
 }
+
+// HomesStatus reports whether the shard is known to have made decisions here, and whether some of its keys are on their way to this home.
+func (s *Replica) HomesStatus() (decided, awaited bool) {
+	d := s.decisions.decider
+	return d.InUse(), s.phase == wire.Active && d.Awaited()
+}

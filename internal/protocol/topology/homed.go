@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -129,12 +128,12 @@ func SuggestPrefix(key []byte) string {
 	return string(key)
 }
 
-// DescribeMode says how the keys of a rule are written, for people.
-func (m *Map) DescribeMode(rule Home) string {
+// HomeName returns the name of a rule's home, or "free".
+func (m *Map) HomeName(rule Home) string {
 	if !m.Homed(rule) {
 		return "free"
 	}
-	return fmt.Sprintf("homed in %s", m.Regions[rule.Region].Name)
+	return m.Regions[rule.Region].Name
 }
 
 // Frees reports whether an operator has freed a key.

@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +36,8 @@ type Options struct {
 	NoDelay                bool
 	// ServeArgs are more flags of "waypoint serve", for every node.
 	ServeArgs []string
+	// Homed has the prefixes that get the first region for a home.
+	Homed []string
 	// Keys, if set, is a directory of keys, for secure mode.
 	Keys string
 	// NoRace keeps the race detector out of the nodes even if the test has it.
@@ -45,7 +48,8 @@ type Options struct {
 // Cluster is a running cluster that belongs to a test.
 type Cluster struct {
 	*dev.Cluster
-	t testing.TB
+	t       testing.TB
+	options dev.Options
 }
 
 // Start returns once every node serves.
@@ -53,16 +57,17 @@ func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	started, err := dev.Start(ctx, dev.Options{
+	options := dev.Options{
 		Binary: binary(t, raceEnabled() && !o.NoRace), Dir: t.TempDir(),
 		Regions: cmp.Or(o.Regions, 1), Nodes: o.Nodes, Shards: o.Shards, NoDelay: o.NoDelay, ServeArgs: o.ServeArgs,
 		Port: Port(t), Keys: o.Keys,
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
-	})
+	}
+	started, err := dev.Start(ctx, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cluster{started, t}
+	c := &Cluster{started, t, options}
 	t.Cleanup(func() {
 		c.Stop()
 		if err := c.Crashes(); err != nil {
@@ -70,7 +75,24 @@ func Start(t testing.TB, o Options) *Cluster {
 		}
 		c.checkLogs()
 	})
+	for _, prefix := range o.Homed {
+		c.Home("set", prefix, c.File().Nodes[0].Region)
+	}
 	return c
+}
+
+// Home runs "waypoint home" with some arguments.
+func (c *Cluster) Home(args ...string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	home := exec.CommandContext(ctx, c.options.Binary, slices.Concat([]string{"home"}, args, []string{"--dir", c.options.Dir})...)
+	if c.options.Keys != "" {
+		home.Args = append(home.Args, "--keys", c.options.Keys)
+	}
+	if out, err := home.CombinedOutput(); err != nil {
+		c.t.Fatalf("home %q: %v\n%s", args, err, out)
+	}
 }
 
 // Port claims a block of ports until the test ends, and returns its first. A node that

@@ -170,8 +170,8 @@ class WaypointCache(BaseCache):
     def touch(self, key: str, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
         name, ttl = self.make_key(key, version), self._ttl(timeout)
         if ttl is None:
-            return self.client.persist(name) or bool(self.client.do(name, "EXISTS"))
-        return self.client.expire(name, ttl) if ttl > 0 else bool(self.client.do(name, "DEL"))
+            return self.client.persist(name) or bool(self.client.read(name, "EXISTS"))
+        return self.client.expire(name, ttl) if ttl > 0 else self.delete(key, version)
 
     def incr_version(self, *_: Any, **__: Any) -> NoReturn:
         _refuse("incr_version", "it moves a value to another key in one step, but keys are decided apart")
