@@ -72,7 +72,7 @@ func (g *Gateway) beginUsualWrite(op *Op) bool {
 	}
 	key, t, u := op.Keys[0], &op.Token, &g.usualWrites
 	shard := g.shardOf(key)
-	if set := g.env.Map.SetOf(shard); !set.Has(g.home) || !g.env.Scopes.WritesAsUsual(key, set) {
+	if set := g.env.Map.SetOf(shard); !set.Has(g.home) || !g.env.Scopes.WritesAsUsual(key, set) || g.isHomedAbroad(key) {
 		return false
 	}
 	to, _ := g.choose(shard, 0)

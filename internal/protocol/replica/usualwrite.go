@@ -54,6 +54,9 @@ func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 	if s.env.Now-born > givenUpAfter || s.versions.tooOld(born) || born < m.Era || !s.env.Scopes.WritesAsUsual(m.Key, s.regions) {
 		return false
 	}
+	if s.env.Scopes.HasHomes() && !s.decisions.takes(m.Key) {
+		return false
+	}
 	hash := keyspace.Hash(m.Key)
 	top, _ := s.store.FindIn(hash, m.Key, &mvcc.Everything, &s.env.decoded)
 	if born <= top.Version.Time && (top.Flags&mvcc.Filled != 0 || mvcc.Decided(&top)) || s.isCrowded(hash) { // it may be buried, or pooled

@@ -119,9 +119,9 @@ func (s *Scopes) LeavesOut(r stamp.Region, key []byte) bool {
 // Fences reports whether calls on a key are refused for now.
 func (s *Scopes) Fences(key []byte) bool { return s != nil && s.Fenced && s.Change.Covers(key) }
 
-// WritesAsUsual reports whether nothing in the table bears on a write of a key to a shard of these regions.
+// WritesAsUsual reports whether no scope bears on a write of a key to a shard of these regions.
 func (s *Scopes) WritesAsUsual(key []byte, regions RegionSet) bool {
-	return s == nil || s.Of(key) == regions && !s.Fences(key) && len(s.Losses) == 0 && len(s.Homes.List) == 0
+	return s == nil || s.Of(key) == regions && !s.Fences(key) && len(s.Losses) == 0
 }
 
 // Changing reports whether a change is under way.
