@@ -14,6 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
@@ -25,6 +26,8 @@ const (
 	copyFrame = 6
 	// copyLag is how long after its arrival an entry is due.
 	copyLag = 120 * stamp.Millisecond
+	// Carts and holds end sooner than the workload's, so that as many end as begin while the benchmark runs.
+	copyTTL, copyPurgeLag = 6 * stamp.Second, 3 * stamp.Second
 )
 
 // bookings makes up one shard's writes.
@@ -47,11 +50,11 @@ func (w *bookings) next(e *Entry, now stamp.Time, fare int) {
 		name, n = "bench:0000000000000001:trend:", int(math.Pow(float64(w.fares/10), w.random.Float64()))
 	case p < 77:
 		w.begun++
-		name, n, e.Expires = "bench:00000001:cart:", w.begun, now+300*stamp.Second
+		name, n, e.Expires = "bench:00000001:cart:", w.begun, now+copyTTL
 	case p < 85:
-		name, n, e.Expires = "bench:00000001:cart:", recent, now+300*stamp.Second
+		name, n, e.Expires = "bench:00000001:cart:", recent, now+copyTTL
 	case p < 93:
-		name, n, e.Expires = "bench:00000001:hold1:", w.begun, now+300*stamp.Second
+		name, n, e.Expires = "bench:00000001:hold1:", w.begun, now+copyTTL
 	default:
 		name, n = "bench:00000001:hold1:", recent
 		e.Flags, e.Value, e.Expires = Dead, nil, now
@@ -64,6 +67,7 @@ func (w *bookings) next(e *Entry, now stamp.Time, fare int) {
 type copyTaker interface {
 	take(origin stamp.Region, frame []Raw)
 	settle(horizon *stamp.Vector, budget int)
+	store() *Store
 }
 
 // byRaw takes them on the short path, and byEntry makes an Entry of each.
@@ -107,8 +111,10 @@ func (s byRaw) settle(horizon *stamp.Vector, budget int) {
 	s.Settle(budget)
 }
 
+func (s byRaw) store() *Store { return s.Store }
+
 // floor is the least that a store can do: it reads a slot and the old version, and copies the entry to the
-// last block of its size that was freed. It has no history, no index of what is unsettled, and no compaction.
+// last block of its size that was freed. It has no history, no index of what is unsettled, no expiry and no compaction.
 type floor struct {
 	slots []uint64 // a hash's high half, and the block's line
 	*floorArena
@@ -157,6 +163,8 @@ func (f floor) take(_ stamp.Region, frame []Raw) {
 }
 
 func (floor) settle(*stamp.Vector, int) {}
+
+func (floor) store() *Store { return nil }
 
 // BenchmarkCopies times what the stores of ten nodes on one core do for each copy of a write, from its
 // arrival until it has settled. They hold about 800 MB, and other work empties the nearest caches between ticks.
@@ -231,7 +239,8 @@ func benchmarkCopies(b *testing.B, newNode func() []copyTaker) {
 		}
 	}
 	now += 20 * stamp.Second
-	var taking, settling time.Duration
+	var taking, settling, reclaiming time.Duration
+	stores, reclaimer := make([]*Store, 0, copyShards), NewReclaimer(scratch.InMemory(), false)
 	var frames []Raw
 	tick := func() {
 		now += copyTick
@@ -252,15 +261,23 @@ func benchmarkCopies(b *testing.B, newNode func() []copyTaker) {
 			for _, shard := range shards[node*copyShards:][:copyShards] {
 				shard.settle(&stamp.Vector{horizon, horizon, horizon, horizon, horizon, horizon}, 32)
 			}
-			taking, settling = taking+taken.Sub(began), settling+time.Since(taken)
+			settled := time.Now()
+			stores = stores[:0]
+			for _, shard := range shards[node*copyShards:][:copyShards] {
+				if s := shard.store(); s != nil {
+					s.Limits, stores = Limits{Expired: horizon, Purge: horizon - copyPurgeLag}, append(stores, s)
+				}
+			}
+			reclaimer.Reclaim(stores, Goal{TombstoneBytes: math.MaxInt64})
+			taking, settling, reclaiming = taking+taken.Sub(began), settling+settled.Sub(taken), reclaiming+time.Since(settled)
 		}
 	}
-	for range 500 {
+	for range (copyTTL + copyPurgeLag + stamp.Second) / copyTick {
 		tick()
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	taking, settling = 0, 0
+	taking, settling, reclaiming = 0, 0, 0
 	began, worked := time.Now(), threadTime()
 	for b.Loop() {
 		tick()
@@ -270,5 +287,6 @@ func benchmarkCopies(b *testing.B, newNode func() []copyTaker) {
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(onCore*float64(taking)/copies, "take-ns/copy")
 	b.ReportMetric(onCore*float64(settling)/copies, "settle-ns/copy")
+	b.ReportMetric(onCore*float64(reclaiming)/copies, "then-reclaim-ns/copy")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/copies, "allocs/copy")
 }
