@@ -26,12 +26,20 @@ type Kept struct {
 
 type keptCalendar []stamp.Time
 
+// keep joins buckets, since a restart waits while they are written and read.
+func (c *calendar) keep() (due keptCalendar) {
+	for joined := range slices.Chunk(c.due, 4) {
+		due = append(due, slices.Min(joined))
+	}
+	return due
+}
+
 // sweeper begins a new pass.
 func (due keptCalendar) sweeper() sweeper {
 	if len(due) == 0 {
 		return sweeper{}
 	}
-	return sweeper{calendar: calendar{due: due, earliest: slices.Min(due), passed: stamp.Never}}
+	return sweeper{calendar: newCalendar(due)}
 }
 
 // ScanArchive is ScanAll without the table.
@@ -46,7 +54,7 @@ func (s *Store) ScanArchive(cursor uint64, visit func(key []byte, r Record)) (ne
 func (s *Store) Keep() Kept {
 	k := Kept{
 		Table: s.settled.Keep(), Dead: s.dead, Reserved: s.reserved, Expiring: s.expiring, DeadBytes: s.deadBytes, MarkedBytes: s.markedBytes,
-		Expiries: s.expiries.due, Lapses: s.lapses.due,
+		Expiries: s.expiries.keep(), Lapses: s.lapses.keep(),
 		Open:   slices.AppendSeq(slices.Collect(maps.Keys(s.open.commits)), maps.Keys(s.open.marked.byName)),
 		Forgot: s.Forgot, HasEvicted: s.HasEvicted, FirstLapse: s.firstLapse, Forgotten: s.joiner.forgotten,
 	}
@@ -60,6 +68,7 @@ func (s *Store) Resume(k *Kept) {
 	s.settled.Resume(&k.Table)
 	s.dead, s.reserved, s.expiring, s.deadBytes, s.markedBytes = k.Dead, k.Reserved, k.Expiring, k.DeadBytes, k.MarkedBytes
 	s.expiries, s.lapses = k.Expiries.sweeper(), k.Lapses.sweeper()
+	s.chargeCalendars()
 	s.Forgot, s.HasEvicted, s.firstLapse, s.joiner.forgotten = k.Forgot, k.HasEvicted, k.FirstLapse, k.Forgotten
 	for _, name := range k.Open {
 		key := []byte(name)
