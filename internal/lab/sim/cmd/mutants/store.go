@@ -6,8 +6,8 @@ const (
 	shortcuts = "storage/mvcc/shortcuts.go"
 )
 
-// storeMutants are flaws in the store's short path. The simulator runs without the store's own
-// checks, so that its oracle must catch them by what clients see. The store's tests come last.
+// storeMutants are flaws in the store's short path. The simulator first runs without the store's own
+// checks, to show which its oracle catches by what clients see. The store's tests come last.
 var storeMutants = []mutant{
 	{"showBeforeItsPast", plain, "(r.within(&v.At) || v.Fresh", "(true || v.Fresh"},
 	{"showBeforeItsStamp", plain, "r.From() <= v.At[r.Origin()] && ", ""},
