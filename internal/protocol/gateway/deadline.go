@@ -108,13 +108,15 @@ func (g *Gateway) isOnItsWay(op *Op) bool {
 		limit = max(limit, op.since+nodeview.ReadWait+op.transferTime())
 	}
 	unversioned := op.lacksID() && op.request.Verb != wire.Write
-	if !op.started || unversioned || g.env.Mono >= limit+min(queueStages*g.Queueing(), maxQueueing) {
+	if !op.started || unversioned || g.env.Mono >= limit+g.timeForQueues() {
 		return false
 	}
 	return !slices.ContainsFunc(op.parts, func(p part) bool {
 		return !p.done && (p.to == nil || p.exhausted || p.waitEnds != 0 && g.env.Mono >= p.waitEnds-op.floorWaited)
 	})
 }
+
+func (g *Gateway) timeForQueues() stamp.Time { return min(queueStages*g.Queueing(), maxQueueing) }
 
 // mayYetBeConfirmed reports whether a write that is past its deadline is with a group that is
 // only late: two of its replicas have yet to count as out. No time is promised for a write, and

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
@@ -12,18 +14,45 @@ import (
 
 // sweepUsual spells out the usual Ops that the rest of a tick may have to hedge or refuse.
 func (g *Gateway) sweepUsual(prompt bool) {
-	// An Op that is only in queues has as long as in isOnItsWay.
-	queueing := min(queueStages*g.Queueing(), maxQueueing)
-	limit := leastReadWait/2 + queueing
+	limit := leastReadWait/2 + g.timeForQueues()
+	g.prompt = prompt
 	g.entry.Sweep(min(g.patience(g.self), g.holdLimit(true), limit), func(c *usual.Call, key int) bool {
 		age := g.env.Mono - c.Began
-		if age >= limit || !prompt {
+		if c.Rides&(1<<key) != 0 { // its crowd is hedged
+			return g.hasNoTimeLeft(c.Op.(*Op))
+		} else if age >= limit || !prompt {
 			return age >= limit
 		}
 		p := g.partOf(c, key)
 		late, _ := g.hasHadItsTime(&p, age, p.queued)
 		return late
 	})
+}
+
+// hasNoTimeLeft reports whether an Op will be refused by the next tick, even if it is only in queues.
+func (g *Gateway) hasNoTimeLeft(op *Op) bool {
+	return g.env.Mono+max(g.env.Tuning.Heartbeat, g.flushGap) >= op.deadline+g.timeForQueues()
+}
+
+func (o *entryOwner) Hedge(crowd *usual.Crowd) (next *usual.Lane, hopeless bool) {
+	g := (*Gateway)(o)
+	p := g.partOf(&crowd.Call, 0)
+	p.sentAt, p.tried = crowd.SentAt, p.tried|crowd.Tried
+	late, silent := g.hasHadItsTime(&p, g.env.Mono-p.sentAt, p.queued)
+	if !late || !g.prompt {
+		return nil, false
+	}
+	if silent {
+		g.suspect(p.to)
+	}
+	to, _ := g.choose(p.shard, p.tried)
+	// One that is kept waiting may need more than some of its riders do.
+	if hopeless = crowd.Held != 0 && g.env.Mono-crowd.Began >= nodeview.ReadWait/2; to == nil || hopeless {
+		return nil, hopeless
+	}
+	g.counts.Hedges++
+	crowd.Tried = p.tried
+	return &to.lane, false
 }
 
 // partOf returns the part that stands for one of a call's keys.
@@ -64,7 +93,13 @@ func (o *entryOwner) SpellOut(c *usual.Call) {
 			continue
 		}
 		op.open, op.Results[i] = op.open+1, Result{}
-		if p.to != g.self {
+		switch rides := c.Rides&(1<<i) != 0; {
+		case rides && g.hasNoTimeLeft(op): // a flood of such requests would keep the next crowds from their answers
+			op.parts[i].tried = math.MaxUint8
+		case rides:
+			op.parts[i] = part{shard: p.shard, first: i, end: i + 1}
+			g.ready = append(g.ready, op.partID(i))
+		case p.to != g.self:
 			g.counts.Forwarded++
 		}
 	}

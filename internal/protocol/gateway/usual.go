@@ -21,6 +21,8 @@ type shortPath struct {
 	entry   usual.Entry
 	// spelled has the ID of the first part of each Op that was spelled out, by its call's number.
 	spelled map[uint64]uint64
+	// prompt says that the tick in hand is on time.
+	prompt bool
 }
 
 // Summarize brings the Summary up to date.
@@ -102,7 +104,7 @@ func (g *Gateway) place(c *usual.Call, key []byte, at *usual.Place) bool {
 	} else {
 		to, _ = g.chooseLessor(key, &part{shard: at.Shard})
 	}
-	if to == nil || to.silent || len(g.outages) > 0 && g.outages[at.Shard] != nil {
+	if to == nil || len(g.outages) > 0 && g.outages[at.Shard] != nil {
 		return false
 	}
 	at.Lane = &to.lane
@@ -127,14 +129,16 @@ func (o *entryOwner) SendAsks(to *usual.Lane, frame []byte) { o.network.SendAsks
 
 func (o *entryOwner) ExpandReply(m *wire.Reply) bool { return (*Gateway)(o).ExpandReply(m) }
 
-func (o *entryOwner) Show(c *usual.Call, key int, m *wire.Reply) {
-	g, op, from := (*Gateway)(o), c.Op.(*Op), c.Places[key].Lane.Peer.(*peer)
-	waited := stamp.Time(m.WaitedMicros)
-	if from != g.self {
+func (o *entryOwner) NoteTrip(from *usual.Lane, asked stamp.Time, m *wire.Reply) {
+	if g, to := (*Gateway)(o), from.Peer.(*peer); to != g.self {
 		g.counts.Forwarded++
-		g.noteReadTrip(from, g.env.Mono-c.Began-waited)
+		g.noteReadTrip(to, g.env.Mono-asked-stamp.Time(m.WaitedMicros))
 	}
-	op.Results[key].madeBy, op.TokenWait = 0, max(op.TokenWait, waited)
+}
+
+func (*entryOwner) Show(c *usual.Call, key int, m *wire.Reply) {
+	op := c.Op.(*Op)
+	op.Results[key].madeBy, op.TokenWait = 0, max(op.TokenWait, stamp.Time(m.WaitedMicros))
 	op.take(&op.Results[key], &m.Values[0])
 	op.Withheld += m.Values[0].Withheld
 }

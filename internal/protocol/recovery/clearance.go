@@ -5,6 +5,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"slices"
 )
 
 // Clearance is a Gate in brief, with no pointers. It passes no read that the Gate would
@@ -48,7 +49,7 @@ func (g *Gate) Brief(c *Clearance) {
 
 // Passes reports whether a read needs no word from the Gate itself.
 func (c *Clearance) Passes(view *nodeview.View, req *wire.Request) bool {
-	if view.Exceeded(TokenCut(req)) || lostInFormerScope(view, req) {
+	if view.Exceeded(TokenCut(req)) || lostInFormerScope(view, req) || req.Read.Shared && !c.passesAll(view, req) {
 		return false
 	}
 	if !c.doubtful {
@@ -60,4 +61,19 @@ func (c *Clearance) Passes(view *nodeview.View, req *wire.Request) bool {
 		}
 	}
 	return !c.shut && req.Era >= c.era && req.Visited&c.visited == 0 && (req.Verb != wire.Snapshot || req.Cut.Covers(&c.unlimited))
+}
+
+// passesAll reports whether no time that the sessions of a shared read may have is refused.
+func (c *Clearance) passesAll(view *nodeview.View, req *wire.Request) bool {
+	for i := 0; view.Scopes != nil && i < len(view.Scopes.Losses); i++ {
+		if slices.ContainsFunc(req.Keys, view.Scopes.Losses[i].Covers) {
+			return false
+		}
+	}
+	for r := 0; c.doubtful && r < len(c.refused); r++ {
+		if least := req.Read.TokenCut[r]; least != 0 && least <= c.refused[r].To && req.Cut[r] >= c.refused[r].From {
+			return false
+		}
+	}
+	return !view.Exceeded(&req.Cut)
 }

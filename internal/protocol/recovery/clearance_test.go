@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
@@ -45,6 +46,12 @@ func TestAClearancePassesOnlyWhatTheGateWould(t *testing.T) {
 		}
 		if at, sure := upTo(end), (stamp.Intervals{g.Undoubted()}); sure.Has(at) && g.MayBeRefused(at) {
 			t.Fatalf("%d may be refused, though %v are undoubted", at, sure)
+		}
+		shared := wire.Request{Verb: wire.Read, Era: upTo(end), Cut: times(), Visited: uint8(dice.IntN(4)), Read: wire.ReadArgs{Shared: true, TokenCut: times()}}
+		if rider := times(); c.Passes(view, &shared) && shared.Cut.Covers(&rider) && rider.Covers(&shared.Read.TokenCut) && !slices.Contains(shared.Read.TokenCut[:2], 0) {
+			if verdict := g.Check(&wire.Request{Verb: wire.Read, Era: shared.Era, Cut: rider, Visited: shared.Visited}); verdict != Serve {
+				t.Fatalf("%+v passes %+v, though a token of %v gets the verdict %d", c, shared, rider, verdict)
+			}
 		}
 		for _, verb := range []wire.Verb{wire.Read, wire.Snapshot} {
 			req := wire.Request{Verb: verb, Era: upTo(end), Cut: times(), Before: times(), Visited: uint8(dice.IntN(4)), Read: wire.ReadArgs{TokenCut: times()}}

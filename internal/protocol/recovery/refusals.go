@@ -176,11 +176,17 @@ func (g *Gate) namesUnheardTime(cut *stamp.Vector) bool {
 
 // TokenCut returns the token's own times, which no floor has raised.
 func TokenCut(req *wire.Request) *stamp.Vector {
-	if req.Verb == wire.Snapshot {
+	switch {
+	case req.Read.Shared:
+		return &noTimes
+	case req.Verb == wire.Snapshot:
 		return &req.Read.TokenCut
 	}
 	return &req.Cut
 }
+
+// noTimes is all that the sessions of a shared read are known to have seen. Only a Clearance can judge them.
+var noTimes stamp.Vector
 
 // tokenTime returns the token's own time for region r.
 func tokenTime(req *wire.Request, r stamp.Region) stamp.Time { return TokenCut(req)[r] }

@@ -22,8 +22,11 @@ type Call struct {
 	Loader   uint64
 
 	// Open has a bit for each key that has no answer yet, and Held for one that its replica keeps waiting.
-	Open, Held uint16
-	number     uint64
+	// Rides has one for each that a Crowd asks for.
+	Open, Held, Rides uint16
+	// crowd is the one whose Call this is, or nil.
+	crowd  *Crowd
+	number uint64
 	// Began is the monotonic time of Begin.
 	Began stamp.Time
 	// Past and Now are what the answers so far raise the token to.
@@ -52,13 +55,17 @@ type Gateway interface {
 	SendAsks(to *Lane, frame []byte)
 	// ExpandReply leaves a reply with no packed values, or reports false.
 	ExpandReply(m *wire.Reply) bool
+	// NoteTrip is told of a reply that ends an item, and when that was asked for.
+	NoteTrip(from *Lane, asked stamp.Time, m *wire.Reply)
 	// Show gives a call the value of one key. It keeps nothing of m.
 	Show(c *Call, key int, m *wire.Reply)
 	// End says that a call has all its values, and its new token.
 	End(c *Call)
-	// SpellOut hands over a call whose Open keys have been asked for. Late then takes the replies to those.
+	// SpellOut hands over a call whose Open keys have been asked for, but for its Rides. Late then takes the replies.
 	SpellOut(c *Call)
 	Late(from *Lane, m *wire.Reply)
+	// Hedge returns the next lane for a crowd that is overdue, or nil. The riders of a hopeless one may do better alone.
+	Hedge(crowd *Crowd) (next *Lane, hopeless bool)
 }
 
 // Entry holds a node's Calls.
@@ -73,6 +80,9 @@ type Entry struct {
 	loaded []*Lane
 	// answer is the room for one.
 	answer wire.Reply
+	spare  []*Crowd
+	// Shared counts the keys that crowds have answered.
+	Shared uint64
 }
 
 // Init must come first. The seed must differ each time that the node starts, since a replica
@@ -101,7 +111,7 @@ func (e *Entry) enter(c *Call) {
 			*e.slot(number) = nil
 		}
 	}
-	c.number, c.Began, c.Open, c.Held = e.next, e.summary.Env.Mono, 1<<len(c.Keys)-1, 0
+	c.number, c.Began, c.Open, c.Held, c.Rides = e.next, e.summary.Env.Mono, 1<<len(c.Keys)-1, 0, 0
 	c.Past, c.Now = stamp.Vector{}, 0
 	*e.slot(e.next) = c
 	e.next++
@@ -124,13 +134,14 @@ func (e *Entry) Begin(c *Call) {
 		s.viewOfAll(t, &c.view)
 	}
 	for i, key := range c.Keys {
+		l, hash := c.Places[i].Lane, keyspace.Hash(key)
 		if c.Manner&Snapshot == 0 {
-			a.own = s.viewOfKey(t, keyspace.Hash(key), &c.view)
+			a.own = s.viewOfKey(t, hash, &c.view)
 		}
-		l := c.Places[i].Lane
-		a.id, a.shard = uint32(c.number<<keyBits)|uint32(i), c.Places[i].Shard
-		e.open(l, c)
-		l.frame = l.header.appendAsk(l.frame, &a, key)
+		if e.open(l, c); !e.rides(c, i, hash) {
+			a.id, a.shard = uint32(c.number<<keyBits)|uint32(i), c.Places[i].Shard
+			l.frame = l.header.appendAsk(l.frame, &a, key)
+		}
 	}
 }
 
@@ -157,9 +168,12 @@ func (e *Entry) TakeAnswers(from *Lane, frame []byte) bool {
 func (e *Entry) Reply(from *Lane, m *wire.Reply) {
 	number, key := CallOf(m.ID)
 	c := e.call(number)
+	e.pass(from, number)
 	switch {
 	case c == nil && m.Outcome != wire.Held:
 		e.gateway.Late(from, m)
+	case c != nil && c.crowd != nil:
+		e.answerCrowd(c.crowd, from, m)
 	case c == nil, c.Open&(1<<key) == 0, c.Places[key].Lane != from:
 	case m.Outcome == wire.Held:
 		c.Held = 1 << key
@@ -168,7 +182,7 @@ func (e *Entry) Reply(from *Lane, m *wire.Reply) {
 		e.spellOut(c)
 		e.gateway.Late(from, m)
 	default:
-		e.pass(from, number)
+		e.gateway.NoteTrip(from, c.Began, m)
 		e.show(c, key, m)
 	}
 }
@@ -186,9 +200,6 @@ func (e *Entry) show(c *Call, key int, m *wire.Reply) {
 }
 
 func (e *Entry) spellOut(c *Call) {
-	for open := c.Open; open != 0; open &= open - 1 {
-		e.pass(c.Places[bits.TrailingZeros16(open)].Lane, c.number)
-	}
 	e.leave(c)
 	e.gateway.SpellOut(c)
 }
@@ -203,11 +214,19 @@ func (e *Entry) Sweep(age stamp.Time, overdue func(c *Call, key int) bool) {
 		if e.summary.Env.Mono-c.Began < age {
 			return
 		}
-		for open := c.Open; open != 0; open &= open - 1 {
-			if overdue(c, bits.TrailingZeros16(open)) {
-				e.spellOut(c)
-				break
-			}
+		if c.crowd != nil {
+			e.sweepCrowd(c.crowd)
+		} else if c.hasOpen(overdue) {
+			e.spellOut(c)
 		}
 	}
+}
+
+func (c *Call) hasOpen(such func(c *Call, key int) bool) bool {
+	for open := c.Open; open != 0; open &= open - 1 {
+		if such(c, bits.TrailingZeros16(open)) {
+			return true
+		}
+	}
+	return false
 }

@@ -145,6 +145,8 @@ const (
 	Absences
 	// ownWrite says that an ask has a wire.Own.
 	ownWrite
+	// shared says that it is a Crowd's.
+	shared
 )
 
 // Verb returns that of its requests.
@@ -184,7 +186,7 @@ func (h *header) appendAsk(b []byte, a *ask, key []byte) []byte {
 	b = le.AppendUint64(b, uint64(a.id)|uint64(a.shard)<<32|uint64(len(key))<<56)
 	b = append(le.AppendUint32(b, uint32(a.maxValue)), byte(manner), a.visited)
 	b = h.appendVector(le.AppendUint64(b, uint64(a.view.now)), &a.view.cut)
-	if manner&Snapshot != 0 {
+	if manner&(Snapshot|shared) != 0 {
 		b = h.appendVector(b, a.tokenCut)
 	}
 	if manner&ownWrite != 0 {
@@ -229,7 +231,7 @@ func (h *header) parseAsk(a rawAsk, req *request) bool {
 	read.MaxValue, read.Own, read.Load, read.Guessed = int(le.Uint32(a[8:])), wire.Own{}, nil, 0
 	read.ReadsThrough, read.OnlyRows, read.ExactAfter = manner&ReadsThrough != 0, manner&OnlyRows != 0, stamp.Never
 	b, ok := h.vector(a[askHeadBytes:askHeadBytes+int(a[6])], &req.Cut)
-	if ok && manner&Snapshot != 0 {
+	if read.Shared = manner&shared != 0; ok && manner&(Snapshot|shared) != 0 {
 		b, ok = h.vector(b, &read.TokenCut)
 	}
 	if ok && manner&ownWrite != 0 {

@@ -1,7 +1,9 @@
 package usual
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Lane gathers the asks for one node, which may be the Entry's own.
@@ -11,30 +13,42 @@ type Lane struct {
 	listed bool
 	// The frames from answered up to sent are under way.
 	sent, answered uint8
+	// sentAt is when the last of them left.
+	sentAt stamp.Time
 	// frame is empty, or has the header and the items that have yet to leave. The first of those is of call first.
 	frame  []byte
 	header header
 	first  uint64
+	// crowds are those that the frame will have too, and asked has a tag for some of its keys.
+	crowds []*Crowd
+	asked  [16]uint16
 	// Peer is the gateway's.
 	Peer any
 	// firsts has that call for each frame that is under way.
-	firsts [window]uint64
+	firsts [window]uint32
 }
 
 func (l *Lane) mayLeave() bool { return len(l.frame) > 0 && l.sent-l.answered < window }
 
 // open readies the lane's frame for an item of a call.
 func (e *Entry) open(l *Lane, c *Call) {
-	env := e.summary.Env
-	now := terms{uint32(c.number >> (lowBits - keyBits)), env.Restart, env.Era}
+	now := e.termsOf(c)
 	if len(l.frame) >= fullBytes || len(l.frame) > 0 && l.header.terms != now {
 		e.send(l)
 	}
+	if l.sent-l.answered == window && e.summary.Env.Mono-l.sentAt > nodeview.ReadWait { // a replica drops what it has kept so long
+		e.pass(l, c.number)
+	}
 	if len(l.frame) == 0 {
-		l.header, l.first = header{env.Now, now}, c.number
+		l.header, l.first = header{e.summary.Env.Now, now}, c.number
+		clear(l.asked[:])
 		l.frame = l.header.append(l.frame)
 		e.list(l)
 	}
+}
+
+func (e *Entry) termsOf(c *Call) terms {
+	return terms{uint32(c.number >> (lowBits - keyBits)), e.summary.Env.Restart, e.summary.Env.Era}
 }
 
 func (e *Entry) list(l *Lane) {
@@ -45,19 +59,24 @@ func (e *Entry) list(l *Lane) {
 
 // send sends the lane's frame. One that could not wait takes the place of the oldest in the window.
 func (e *Entry) send(l *Lane) {
-	if l.sent-l.answered == window {
-		l.answered++
+	for _, crowd := range l.crowds {
+		crowd.ask()
 	}
-	l.firsts[l.sent%window] = l.first
-	l.sent++
-	e.gateway.SendAsks(l, l.frame)
+	if l.crowds = l.crowds[:0]; len(l.frame) > headerBytes {
+		if l.sent-l.answered == window {
+			l.answered++
+		}
+		l.firsts[l.sent%window] = uint32(l.first)
+		l.sent, l.sentAt = l.sent+1, e.summary.Env.Mono
+		e.gateway.SendAsks(l, l.frame)
+	}
 	l.frame = l.frame[:0]
 }
 
-// pass says that the lane's node has come as far as a call, or that this no longer waits for it.
-// A node takes its frames in order, so none that began by then is under way.
+// pass says that the lane's node has come as far as a call. It takes its frames in order, so none
+// that began by then is under way.
 func (e *Entry) pass(l *Lane, number uint64) {
-	for l.answered != l.sent && l.firsts[l.answered%window] <= number {
+	for l.answered != l.sent && int32(uint32(number)-l.firsts[l.answered%window]) >= 0 {
 		l.answered++
 	}
 	e.list(l)
@@ -78,6 +97,14 @@ func (e *Entry) Flush() {
 
 // Break spells out the calls that wait for a lane whose link has broken, and forgets its frames.
 func (e *Entry) Break(l *Lane) {
-	e.Sweep(0, func(c *Call, key int) bool { return c.Places[key].Lane == l })
+	for number := e.oldest; number < e.next; number++ {
+		switch c := e.call(number); {
+		case c == nil:
+		case c.crowd != nil && c.Places[0].Lane == l:
+			e.disband(c.crowd)
+		case c.hasOpen(func(c *Call, key int) bool { return c.Rides&(1<<key) == 0 && c.Places[key].Lane == l }):
+			e.spellOut(c)
+		}
+	}
 	l.frame, l.answered = l.frame[:0], l.sent
 }

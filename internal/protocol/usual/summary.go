@@ -73,9 +73,13 @@ func (s *Summary) viewOfKey(t *token.Token, hash uint64, v *view) (own wire.Own)
 	return own
 }
 
+// viewStep makes the views of most snapshots the same for a while, so that they can share asks.
+const viewStep = 4 * stamp.Millisecond
+
 // viewOfAll returns the one view of a snapshot, for an admitted token that has folded its keys.
 func (s *Summary) viewOfAll(t *token.Token, v *view) {
 	v.cut = s.Floor
+	v.cut[s.Home] -= v.cut[s.Home] % viewStep
 	v.cut.Raise(s.Home, t.Cut[s.Home])
 	v.now = max(s.Env.Now, v.cut.Max())
 }

@@ -20,14 +20,14 @@
 // An item stands for a wire.Request, and has its ID. One that the rule does not answer at once is
 // handed to its replica as that request, and gets an ordinary wire.Reply.
 //
-// Nothing here is sent twice, and no call is refused. A Call that must wait, is overdue, loses its
+// No Call is sent twice or refused here. One that must wait, is overdue, loses its
 // link or gets an odd reply is spelled out: it becomes an ordinary call whose requests are already on
 // their way. So hedges and deadlines have one set of rules, and a late answer still counts.
 //
 // A Call's token stays as it was sent until the Call ends, so every copy of a request has the same claims.
 //
 // A Lane has at most window frames under way. The slower a replica is, the fewer and larger are
-// the frames that it gets.
+// the frames that it gets, and the more reads of a hot key share one ask in each; see crowd.go.
 //
 // # What was rejected
 //
@@ -52,8 +52,9 @@ const (
 )
 
 const (
-	// window is twice the frames that a sound replica's trip takes, while nodes work in rounds.
-	window = 8
+	// A trip takes about four rounds, so window holds no frame back from a sound replica. Without
+	// rounds, and with thousands of flushes in each trip, it adds about a tenth.
+	window = 16
 	// A frame is sent as soon as it has fullBytes, so that it fits a relay's record.
 	fullBytes = 24 << 10
 	// together is how many keys' waits for memory overlap.
