@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -225,11 +226,11 @@ func (op *Op) show(result *Result, key []byte, record mvcc.Record) {
 		miss.Raise(record.Version)
 	}
 	op.now = max(op.now, mvcc.Reached(&record))
-	switch load, written := op.request.Read.Load, wire.IsWritten(key, &record); {
-	case !mvcc.Live(&record, op.request.Now):
+	var value wire.Value
+	// Replicas have left out the marks that a loss hides.
+	if (readrule.Sight{Now: op.request.Now, Args: &op.request.Read}).Show(&value, key, &record) {
 		op.now = max(op.now, record.Expires)
-	case result.hint && !op.request.Read.KeepsHints, written && op.request.Read.OnlyRows:
-	case load == nil || load.Accepts(&record, record.Value):
-		result.Found, result.Written, result.Value, result.Expires = true, written, record.Value, record.Expires
+	} else if load := op.request.Read.Load; value.Found && (load == nil || load.Accepts(&record, record.Value)) {
+		result.Found, result.Written, result.Value, result.Expires = true, value.Written, record.Value, record.Expires
 	}
 }

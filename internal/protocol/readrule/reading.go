@@ -109,10 +109,7 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	if rd.req.Verb == wire.Snapshot {
 		rd.keys.KeepHidden(hash, key, &k.Record, &rd.View, &reply.Until)
 	}
-	if r := &k.Record; mvcc.Live(r, rd.Now) && !mvcc.Predates(r, rd.st.HidesBelow) {
-		k.Value = wire.Value{Found: true, Bytes: r.Value, Packed: r.Packed, Type: r.Type, Expires: r.Expires}
-	} else {
-		k.Value = wire.Value{Type: r.Type}
+	if (Sight{rd.Now, rd.st.HidesBelow, &rd.req.Read}).Show(&k.Value, key, &k.Record) {
 		rd.showEnd(hash, key)
 	}
 	marked := !rd.req.Read.Blind && rd.showMarks(hash, key)
@@ -122,19 +119,6 @@ func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	if marked || rd.req.Read.Outlines && (mayHide || !rd.req.Read.Blind) {
 		k.Value.Outline = rd.keys.OutlineOf(hash, key, k.Record, k.Entry, &rd.View)
 	}
-	if k.Value.Found && mvcc.IsNoRow(&k.Record) {
-		if k.Value.Hint = rd.req.Read.Load != nil && rd.req.Read.Load.Absences; !k.Value.Hint {
-			k.Value = wire.Value{Outline: k.Value.Outline}
-		}
-	} else if rd.req.Read.ReadsThrough && k.Value.Found && mvcc.IsHint(&k.Record) {
-		if !rd.req.Read.KeepsHints {
-			k.Value = wire.Value{Outline: k.Value.Outline}
-		}
-		k.Value.Hint = true
-	} else if k.Value.Written = k.Value.Found && wire.IsWritten(key, &k.Record); k.Value.Written && rd.req.Read.OnlyRows {
-		k.Value = wire.Value{Outline: k.Value.Outline}
-	}
-	k.Value.Sought = !k.Value.Found && k.Record.Flags&mvcc.Filled != 0
 	return k
 }
 

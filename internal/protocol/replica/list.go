@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -13,9 +14,12 @@ import (
 // different ones. Each step covers all of its range, settled or not, since the
 // replicas settle a key at different times.
 func (s *versions) list(position uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
+	sight := readrule.Sight{Now: now, HidesBelow: s.gate.LastLoss(), Args: new(wire.ReadArgs)}
 	reply.Position = s.visitPage(position, view, func(hash uint64, key []byte, record *mvcc.Record) {
+		var value wire.Value
+		sight.Show(&value, key, record)
 		// A commit record may set or delete a key that is marked.
-		if marked := len(s.ruled().Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(record, now) && !mvcc.IsNoRow(record) {
+		if marked := len(s.ruled().Marks(hash, key, view, record.Version)) > 0; marked || value.Found {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Hint: marked})
 		}
 	})
