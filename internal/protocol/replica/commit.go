@@ -25,7 +25,7 @@ func (s *group) coordinateDated(e *mvcc.Entry) {
 	e.From = max(s.env.Now, s.closed+1, s.journal.lastFrom+1, e.Deps.Max()+1, s.journal.journalEnd()+1)
 	e.Seq, e.Origin, e.Coordinator = own.last+1, s.home, uint8(s.id.Replica+1)
 	s.journal.stampAbove(e.From)
-	logged := own.write(e)
+	logged := own.put(s.local().encode(e))
 	if decider.IsReceipts(e.Key) {
 		s.acks.lastOfMessage = e.Seq
 	}
@@ -146,15 +146,18 @@ func (s *group) expect(r stamp.Region, first int, runs ...*wire.Run) {
 	prefetch.Value(s.own())
 	prefetch.Slice(s.streams.subs)
 	s.store.ExpectFrom(r)
+	bytes := 0
 	for i, run := range runs {
+		for _, e := range run.Entries {
+			s.store.ExpectKey(keyspace.Hash(e.Key()))
+			bytes += len(e)
+		}
 		l := &o.logs[first+i]
 		prefetch.Slice(l.lineage)
 		if len(run.Entries) > 0 {
 			prefetch.Append(l.entries)
 			s.store.ExpectLog(r, first+i)
 		}
-		for _, e := range run.Entries {
-			s.store.ExpectKey(keyspace.Hash(e.Key()))
-		}
 	}
+	o.expectBytes(bytes)
 }

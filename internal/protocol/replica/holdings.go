@@ -46,7 +46,9 @@ type holdings struct {
 type origin struct {
 	epoch uint64
 	logs  [topology.Replicas]log
-	poll  poll
+	// room is the rest of their latest chunk, and has no length; see chunks.go.
+	room []byte
+	poll poll
 	// refilled has a bit for each of the holes that this region's seal left, and that
 	// has been copied.
 	refilled uint8

@@ -69,7 +69,7 @@ func (s *intake) take(r stamp.Region, j int, run *wire.Run, late stamp.Time) boo
 		fresh = s.bypassLog(r, j, fresh)
 	}
 	for _, e := range fresh {
-		e = l.put(e)
+		e = l.put(s.origins[r].clone(e))
 		if e.SetLog(r, uint8(j+1)); e.Safe() == 0 {
 			e.SetSafe(max(e.From(), late))
 		}

@@ -102,7 +102,7 @@ func (s *Replica) Resume(k *Kept) {
 func (s *Replica) ResumeLog(m *wire.Logged) {
 	l := &s.origins[m.Origin].logs[m.Log]
 	for _, e := range m.Run.Entries {
-		l.entries = slices.Insert(l.entries, len(l.entries)-int(l.last-l.firm), l.clone(e))
+		l.entries = slices.Insert(l.entries, len(l.entries)-int(l.last-l.firm), s.origins[m.Origin].clone(e))
 		l.bytes += loggedBytes(e)
 	}
 }

@@ -34,7 +34,7 @@ func TestThinningBeginsWithoutAStall(t *testing.T) {
 func TestThinningCopiesAnEntryOnce(t *testing.T) {
 	var l log
 	for seq := range uint64(4) {
-		l.put(loggedAt(seq + 1).Run.Entries[0])
+		l.put(new(origin).clone(loggedAt(seq + 1).Run.Entries[0]))
 	}
 	seen := map[*byte]bool{&l.entries[3][0]: true}
 	for seq := range uint64(3) {
@@ -48,16 +48,14 @@ func TestThinningCopiesAnEntryOnce(t *testing.T) {
 }
 
 func TestASmallEntryKeepsNoLargeOneAlive(t *testing.T) {
-	var l log
-	l.write(&mvcc.Entry{Seq: 1})
-	large := weak.Make(&l.write(&mvcc.Entry{Seq: 2, Record: mvcc.Record{Value: make([]byte, 8<<10)}})[0])
-	l.write(&mvcc.Entry{Seq: 3})
-	l.dropFirst()
-	l.dropFirst()
+	o := &origin{room: make([]byte, 0, maxChunkBytes)}
+	small := o.encode(&mvcc.Entry{Seq: 1})
+	large := weak.Make(&o.encode(&mvcc.Entry{Seq: 2, Record: mvcc.Record{Value: make([]byte, 8<<10)}})[0])
 	if runtime.GC(); large.Value() != nil {
 		t.Error("the large entry is still in memory")
 	}
-	runtime.KeepAlive(&l)
+	runtime.KeepAlive(small)
+	runtime.KeepAlive(o)
 }
 
 // logWrites gives a replica so many of a peer's writes, a millisecond apart, that end at start.
@@ -65,7 +63,7 @@ func logWrites(s *Replica, count int) *log {
 	l := &s.local().logs[1]
 	for i := range count {
 		at := start - stamp.Time(count-i)*ms
-		l.write(&mvcc.Entry{Seq: uint64(i + 1), From: at, Safe: at})
+		l.put(mvcc.AppendRaw(nil, &mvcc.Entry{Seq: uint64(i + 1), From: at, Safe: at}))
 	}
 	l.firm, s.watermark[s.home], s.exposure.synced = l.last, start, wire.Positions{1: l.last}
 	s.env.LogBytes, s.env.ThinBytes = l.bytes, l.bytes
@@ -108,7 +106,7 @@ func TestABacklogIsDroppedInSteps(t *testing.T) {
 func TestAFloodIsDroppedFasterThanItCame(t *testing.T) {
 	var l log
 	for at := range stamp.Second / 10 {
-		l.write(&mvcc.Entry{Seq: uint64(at + 1), Safe: 10 * at})
+		l.put(mvcc.AppendRaw(nil, &mvcc.Entry{Seq: uint64(at + 1), Safe: 10 * at}))
 	}
 	l.firm = l.last
 	if l.dropThrough(stamp.Never, dropSpan); len(l.entries) == 0 || l.entries[0].Safe() < 4*step {

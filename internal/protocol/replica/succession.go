@@ -117,7 +117,7 @@ func (s *joining) onBequest(from topology.NodeID, m *wire.Bequest) {
 	s.journal.saveMeta()
 	for _, e := range run.Entries {
 		if e.Seq() == own.last+1 { // a peer may have passed on the first ones
-			own.put(e)
+			own.put(s.local().clone(e))
 			s.journal.noteLogged(e.Dep(s.home))
 		}
 	}

@@ -191,6 +191,9 @@ func (r Raw) SetLog(origin stamp.Region, coordinator uint8) {
 // Expect fetches the head of the entry, and the start of its key.
 func (r Raw) Expect() { prefetch.Slice(r[:min(len(r), warmRawBytes)]) }
 
+// ExpectStamps fetches its Seq, From and Safe.
+func (r Raw) ExpectStamps() { prefetch.Slice(r[atSeq:atRand]) }
+
 // Seq returns the Entry's.
 func (r Raw) Seq() uint64 { return le.Uint64(r[atSeq:]) }
 

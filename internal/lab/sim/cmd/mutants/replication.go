@@ -1,11 +1,11 @@
 package main
 
-const intake, commit, logs = "protocol/replica/intake.go", "protocol/replica/commit.go", "protocol/replica/log.go"
+const intake, commit, chunks = "protocol/replica/intake.go", "protocol/replica/commit.go", "protocol/replica/chunks.go"
 
 // replicationMutants are flaws in an entry's way from one log to the others.
 var replicationMutants = []mutant{
-	{"logKeepsBatch", logs, "{ return l.list(l.clone(e)) }", "{ return l.list(e) }"},
-	{"chunkUsedTwice", logs, "*room = e[len(e):]", "*room = e[:0]"},
+	{"logKeepsBatch", intake, "l.put(s.origins[r].clone(e))", "l.put(e)"},
+	{"chunkUsedTwice", chunks, "*room = e[len(e):]", "*room = e[:0]"},
 	{"storedWithoutLate", intake, "e.SetSafe(max(e.From(), late))", "e.SetSafe(e.From())"},
 	{"committedWithoutLate", commit, "e.SetSafe(max(e.From(), late))", "e.SetSafe(e.From())"},
 	{"journalledUnstamped", intake, "s.journal.note(s.journal.logRecord(r, j, logged))", "s.journal.note(s.journal.logRecord(r, j, *run))"},
