@@ -47,7 +47,7 @@ func TestTheHomesOfARegionThatIsGoneWaitForTheOperator(t *testing.T) {
 		heir := list[3]
 		c.cut(1, list[:3]...)
 		c.must(heir.admin().RetireGone(c.Context(), admin.Gone{Regions: []string{"a"}}))
-		c.expect("the rule", heir.homeOf("seat"), topology.Home{})
+		c.expect("the rule", heir.homeOf("seat"), topology.Home{Mode: topology.Undeclared})
 		c.must(heir.admin().ResumeHomes(c.Context()))
 		c.expect("the home", heir.homeOf("seat").Region, heir.state().Index)
 	})
@@ -87,7 +87,7 @@ func TestRetirementMovesNoHomeIntoAHalt(t *testing.T) {
 		heir := c.launch(3, "a", "b")[3]
 		c.locked(func() { heir.halted = []keyspace.Shard{0} })
 		c.refused(heir.admin().RetireRegion(c.Context(), "a"), "home resume")
-		c.expect("the rule", heir.homeOf("seat"), topology.Home{})
+		c.expect("the rule", heir.homeOf("seat"), topology.Home{Mode: topology.Undeclared})
 		c.locked(func() { heir.halted, heir.haltedAt = nil, 1 }) // as in a region that was restored, and is no home
 		c.refused(heir.admin().RetireRegion(c.Context(), "a"), "home resume")
 		c.locked(func() { heir.haltedAt = 0 })
