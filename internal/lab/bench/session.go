@@ -232,7 +232,7 @@ func (s *session) where() string {
 
 // sleep reports whether d passed before ctx ended.
 func sleep(ctx context.Context, d time.Duration) bool {
-	if d < 50*time.Millisecond { // too short to be worth a timer and a select
+	if d < 250*time.Millisecond { // too short to be worth a timer and a select
 		time.Sleep(d)
 		return ctx.Err() == nil
 	}
