@@ -11,11 +11,26 @@ import (
 
 func poolsAtOnce(p *plan) { p.tuning.CrowdedWrites = 1 }
 
+// openPool has the first key's pool log a write, so that those which come at once must wait
+// for the next. It returns that write's ID.
+func (w *world) openPool(m *machine) stamp.Version {
+	id := w.idAt(0)
+	w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: id}, 0, m, newSession(), nil), 0)
+	for n, end := w.lastWrite(), w.now+100*ms; len(w.custody.logged[n]) == 0; w.runFor(10) {
+		if w.now > end {
+			w.failf("w%d was never logged", n)
+		}
+	}
+	return id
+}
+
 // writeTogether has each session set the first key at one moment, each with a higher ID than the last.
 func (w *world) writeTogether(m *machine, sessions ...session) (calls []*call) {
-	open := len(sessions)
-	for i, s := range sessions {
-		c := w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(stamp.Time(i) + 10*ms)}, 0, m, s, nil)
+	id, open := w.openPool(m), len(sessions)
+	id.Time += 10 * ms
+	for _, s := range sessions {
+		id.Time++
+		c := w.issue(gateway.Op{Kind: gateway.Set, ID: id}, 0, m, s, nil)
 		c.then = func(*call) { open-- }
 		w.send(c, 0)
 		calls = append(calls, c)
@@ -44,10 +59,11 @@ func TestPoolsLogOneEntryForACrowdOfWriters(t *testing.T) {
 		if pooled := m.node.Status().Counters.Pooled; pooled < writers-uint64(w.tuning.CrowdedWrites)-2 {
 			w.failf("only %d of %d writes were pooled", pooled, writers)
 		}
-		highest := w.lastWrite()
-		for _, c := range calls[w.tuning.CrowdedWrites+1:] {
-			w.shows(w.get(pick(w.dice, w.machines...), 0, c.session), highest)
+		for _, c := range calls { // the oracle owes each its own write, or a higher one
+			w.expect(nil, w.get(pick(w.dice, w.machines...), 0, c.session))
 		}
+		w.runFor(second)
+		w.shows(w.get(m, 0, calls[0].session), w.lastWrite())
 	})
 }
 
@@ -125,8 +141,9 @@ func TestPoolsAcknowledgeNothingThatTheirCoordinatorAloneHas(t *testing.T) {
 		w.runFor(second)
 		m := w.machines[0]
 		defer w.cutBetween(w.machines[:1], w.machines[1:])()
-		loser := w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(0)}, 0, m, newSession(), nil)
-		w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: w.idAt(ms)}, 0, m, newSession(), nil), 0)
+		id := w.openPool(m)
+		loser := w.issue(gateway.Op{Kind: gateway.Set, ID: id.Plus(1 << 60)}, 0, m, newSession(), nil)
+		w.send(w.issue(gateway.Op{Kind: gateway.Set, ID: id.Plus(1 << 61)}, 0, m, newSession(), nil), 0)
 		w.expect(gateway.ErrTryAgain, w.ask(loser))
 		w.expectPooled(m, 1)
 	})

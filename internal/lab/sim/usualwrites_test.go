@@ -22,6 +22,9 @@ func (w *world) forwarder() (entry, first *machine) {
 	w.made(w.usualWrite(gateway.Set, entry, newSession()))
 	w.runFor(second)
 	c := w.made(w.usualWrite(gateway.Set, entry, newSession()))
+	if len(c.op.Token.Recent()) != 1 {
+		w.failf("the token of %v does not list it", c)
+	}
 	return entry, w.machine(w.groups(0)[w.shardAt(entry, 0)][c.op.Token.Recent()[0].Replica].Holder.Node)
 }
 
