@@ -73,7 +73,7 @@ func (rd *Reading) awaitsExtension(hash uint64, key []byte, deadline stamp.Time)
 	later.At[home] = loggedBy
 	record, _ := rd.keys.Find(hash, key, &later)
 	hidden := mvcc.Live(&record, rd.Now) || len(rd.keys.Marks(hash, key, &later, version)) > 0
-	k.Record, k.Entry = rd.keys.Find(hash, key, &rd.View) // the last Find may have replaced what it pointed to
+	k.Entry = rd.keys.Show(hash, key, &rd.View, &k.Record, &rd.entry) // the last Find may have replaced what it pointed to
 	if hidden && rd.req.Verb == wire.Snapshot {
 		rd.raise = max(rd.raise, loggedBy)
 	} else if hidden {

@@ -25,6 +25,8 @@ type Reading struct {
 	owner Owner
 	req   *wire.Request
 	key   Key
+	// entry is room for the key's.
+	entry mvcc.Entry
 	bytes int
 	// early says that the reply shows an entry which it may not show yet.
 	early bool
@@ -104,7 +106,7 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 // The result is good until the next call.
 func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	k, reply := &rd.key, &rd.Reply
-	k.Record, k.Entry = rd.keys.Find(hash, key, &rd.View)
+	k.Entry = rd.keys.Show(hash, key, &rd.View, &k.Record, &rd.entry)
 	rd.dependOnKey(hash, key)
 	if rd.req.Verb == wire.Snapshot {
 		rd.keys.KeepHidden(hash, key, &k.Record, &rd.View, &reply.Until)

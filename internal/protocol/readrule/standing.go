@@ -54,6 +54,7 @@ type Standing struct {
 // Versions is what the rule asks of a store; see mvcc.Store.
 type Versions interface {
 	Find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry)
+	Show(hash uint64, key []byte, view *mvcc.View, shown *mvcc.Record, room *mvcc.Entry) *mvcc.Entry
 	Rival(hash uint64, key []byte, fill *mvcc.Record, view *mvcc.View) *mvcc.Entry
 	Changer(hash uint64, key []byte, value *mvcc.Record, view *mvcc.View) *mvcc.Entry
 	Marks(hash uint64, key []byte, view *mvcc.View, above stamp.Version) []mvcc.Mark
@@ -62,7 +63,7 @@ type Versions interface {
 	KeepHidden(hash uint64, key []byte, record *mvcc.Record, view *mvcc.View, until *stamp.Vector)
 	SettledPast(hash uint64, r *mvcc.Record) stamp.Vector
 	ArchivedUpTo() stamp.Time
-	// Settled returns the horizon as of the last Find, which may be past the Standing's.
+	// Settled returns the horizon as of the last Show, which may be past the Standing's.
 	Settled() *stamp.Vector
 }
 

@@ -28,8 +28,9 @@ type oneEntry struct {
 	entry *mvcc.Entry
 }
 
-func (o oneEntry) Find(uint64, []byte, *mvcc.View) (mvcc.Record, *mvcc.Entry) {
-	return o.entry.Record, o.entry
+func (o oneEntry) Show(_ uint64, _ []byte, _ *mvcc.View, shown *mvcc.Record, _ *mvcc.Entry) *mvcc.Entry {
+	*shown = o.entry.Record
+	return o.entry
 }
 
 // showEntry returns a read that has found e, whatever the watermark.

@@ -447,6 +447,12 @@ func (r Ruled) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	}
 }
 
+// Show is as the Store's.
+func (r Ruled) Show(hash uint64, key []byte, view *View, shown *Record, _ *Entry) (e *Entry) {
+	*shown, e = r.Find(hash, key, view)
+	return e
+}
+
 // Marks leaves out those that an overruled write has replaced.
 func (r Ruled) Marks(hash uint64, key []byte, view *View, above stamp.Version) []Mark {
 	if shown, _ := r.Store.Find(hash, key, view); above.Less(shown.Version) {

@@ -11,7 +11,7 @@ const (
 var storeMutants = []mutant{
 	{"showBeforeItsPast", plain, "(r.within(&v.At) || v.Fresh", "(true || v.Fresh"},
 	{"showBeforeItsStamp", plain, "r.From() <= v.At[r.Origin()] && ", ""},
-	{"showLastToCome", plain, "Beats(&offer, &top) &&", "Beats(&offer, settled) &&"},
+	{"showLastToCome", plain, "Beats(&offer, &top) &&", "(Beats(&offer, &top) || Beats(&offer, settled)) &&"},
 	{"hideFreshWrite", plain, "v.Fresh && r.Homebound()", "false && r.Homebound()"},
 	{"fillIgnoresPlains", plain, "!plain || settled.Flags == Filled", "!plain"},
 	{"plainBesideChain", plain, " || s.chains.mayHave(hash) || ", " || "},
