@@ -84,7 +84,7 @@ func (s *group) commit(through uint64, late stamp.Time) {
 	s.journal.note(&s.env.acked)
 	s.env.Promised = true
 	entries := own.after(own.firm)[:through-own.firm]
-	own.firm = through
+	own.confirm(through, entries)
 	s.history.noteStampedAlone(entries)
 	for _, e := range entries {
 		e.SetSafe(max(e.From(), late))

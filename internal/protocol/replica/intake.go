@@ -81,7 +81,7 @@ func (s *intake) take(r stamp.Region, j int, run *wire.Run, late stamp.Time) boo
 	s.journal.note(s.journal.logRecord(r, j, logged))
 	// Peers count on what this one reports of the group's logs, as their third copy.
 	s.env.Promised = s.env.Promised || r == s.home
-	l.firm, l.last = run.Last, max(l.last, run.Last)
+	l.confirm(run.Last, logged.Entries)
 	s.admitRun(r, logged.Entries)
 	s.env.WroteAt = s.env.Mono
 	if r == s.home {

@@ -103,6 +103,19 @@ func TestABacklogIsDroppedInSteps(t *testing.T) {
 	}
 }
 
+func TestALogInUseIsDroppedInStridesAndAnIdleOneWholly(t *testing.T) {
+	const count, needed = 5 * strideEntries, 2*strideEntries + 3
+	s, _ := activeReplica()
+	l := logWrites(s, count)
+	held := stamp.Vector{l.entries[count-needed-1].Safe() + logSlack}
+	for _, want := range []int{3 * strideEntries, needed} {
+		s.retention.dropUnneeded(&held, dropSpan)
+		if len(l.entries) != want || l.base != uint64(count-want) || l.bytes != int64(want)*loggedBytes(l.entries[0]) {
+			t.Errorf("%d entries of %d bytes are left after position %d, want %d", len(l.entries), l.bytes, l.base, want)
+		}
+	}
+}
+
 func TestAFloodIsDroppedFasterThanItCame(t *testing.T) {
 	var l log
 	for at := range stamp.Second / 10 {
