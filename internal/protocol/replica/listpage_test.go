@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace/keyspacetest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -30,7 +31,7 @@ func TestAListingOfCraftedKeysMayMoveBetweenReplicas(t *testing.T) {
 	var replicas [3]versions
 	for i := range replicas {
 		store := mvcc.New(slab.NewOnHeap())
-		replicas[i].holdings = &holdings{store: store}
+		replicas[i].holdings = &holdings{store: store, gate: new(recovery.Gate)}
 		for _, k := range rng.Perm(len(keys)) {
 			e := &mvcc.Entry{From: 1, Safe: 1, Record: mvcc.Record{Version: stamp.Version{Time: 1}}}
 			if e.Own(keys[k], nil); i == 2 && crafted[string(e.Key)] {
