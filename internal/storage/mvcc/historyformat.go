@@ -225,9 +225,7 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	if h.hint {
 		w.number(itemHint, 0)
 	}
-	w.dots(itemOwn, &h.own)
-	w.prior(h.prior, &h.priorDots)
-	w.dots(itemBeaten, &h.beaten)
+	w.writes(&h.writes)
 	for _, g := range h.revisions {
 		w.revision(itemGiven, w.stepTo(g.at), g.revision)
 	}
@@ -300,6 +298,12 @@ func (w *historyWriter) time(label uint64, t stamp.Time) { w.number(label, w.ste
 func (w *historyWriter) version(label uint64, v stamp.Version) {
 	w.time(label, v.Time)
 	w.data = binary.LittleEndian.AppendUint64(w.data, v.Rand)
+}
+
+func (w *historyWriter) writes(all *writes) {
+	w.dots(itemOwn, &all.own)
+	w.prior(all.prior, &all.priorDots)
+	w.dots(itemBeaten, &all.beaten)
 }
 
 func (w *historyWriter) prior(v stamp.Version, dots *stamp.Dots) {

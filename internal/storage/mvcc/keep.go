@@ -22,6 +22,7 @@ type Kept struct {
 	Open                  []string
 	Forgot, HasEvicted    bool
 	FirstLapse, Forgotten stamp.Time
+	DerivedUpTo           stamp.Time
 }
 
 type keptCalendar []stamp.Time
@@ -56,7 +57,7 @@ func (s *Store) Keep() Kept {
 		Table: s.settled.Keep(), Dead: s.dead, Reserved: s.reserved, Expiring: s.expiring, DeadBytes: s.deadBytes, MarkedBytes: s.markedBytes,
 		Expiries: s.expiries.keep(), Lapses: s.lapses.keep(),
 		Open:   slices.AppendSeq(slices.Collect(maps.Keys(s.open.commits)), maps.Keys(s.open.marked.byName)),
-		Forgot: s.Forgot, HasEvicted: s.HasEvicted, FirstLapse: s.firstLapse, Forgotten: s.joiner.forgotten,
+		Forgot: s.Forgot, HasEvicted: s.HasEvicted, FirstLapse: s.firstLapse, Forgotten: s.joiner.forgotten, DerivedUpTo: s.derivedUpTo,
 	}
 	slices.Sort(k.Open)
 	s.Clear()
@@ -69,6 +70,7 @@ func (s *Store) Resume(k *Kept) {
 	s.dead, s.reserved, s.expiring, s.deadBytes, s.markedBytes = k.Dead, k.Reserved, k.Expiring, k.DeadBytes, k.MarkedBytes
 	s.expiries, s.lapses = k.Expiries.sweeper(), k.Lapses.sweeper()
 	s.chargeCalendars()
+	s.derivedUpTo = k.DerivedUpTo
 	s.Forgot, s.HasEvicted, s.firstLapse, s.joiner.forgotten = k.Forgot, k.HasEvicted, k.FirstLapse, k.Forgotten
 	for _, name := range k.Open {
 		key := []byte(name)

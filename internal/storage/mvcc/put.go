@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/archive"
@@ -25,15 +27,16 @@ func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
 func (s *Store) putEntry(e *Entry) {
 	var at slot
 	at.had = s.settled.Seek(&at.place, e.Hash, e.Key, &at.old)
-	if history, ok := s.joiner.overwrite(&at.old, e); ok {
-		if invariants.Enabled {
-			s.checkOverwrite(e, history)
-		}
-		r := e.Record
-		r.History = history
-		s.replace(&at, e.Hash, e.Key, &r)
-	} else {
+	top, ok := s.joiner.joinPlainly(&at.old, e)
+	if !ok {
 		s.joinAt(&at, e.Hash, e.Key, &e.Record, e.history())
+		return
+	}
+	if invariants.Enabled {
+		s.checkJoined(e, &top)
+	}
+	if top.Version != at.old.Version || !bytes.Equal(top.History, at.old.History) {
+		s.replace(&at, e.Hash, e.Key, &top)
 	}
 }
 

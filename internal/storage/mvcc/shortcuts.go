@@ -5,9 +5,10 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// Two ways to skip a join. Tests hold both to its results.
+// Ways to skip a join. Tests hold each to its results.
 
 // bare reports whether a history has no retiming, mark or lead, which all come before its dots.
 func bare(history []byte) bool { return len(history) == 0 || history[0]%(1<<labelBits) < itemSeen }
@@ -57,22 +58,59 @@ func (j *joiner) appendOverwritten(dst []byte, old, write *Record, log stamp.Log
 	return w.data, true
 }
 
-// overwrite is appendOverwritten for any entry. The history is good until the next call.
-func (j *joiner) overwrite(old *Record, e *Entry) (history []byte, ok bool) {
-	if len(e.History) > 0 || !e.hasOwnDot() {
-		return nil, false
+// appendOutlived is the same for a write below a value, as when regions write one key at once. The value stays.
+func (j *joiner) appendOutlived(dst []byte, old, write *Record, log stamp.Log, from stamp.Time) (_ []byte, ok bool) {
+	if from < max(j.forgotten, 1) || old.Flags != 0 || !write.Version.Less(old.Version) {
+		return dst, false
 	}
-	j.buffer, ok = j.appendOverwritten(j.buffer[:0], old, &e.Record, e.log(), e.From)
-	return j.buffer, ok
+	all := writes{write: old.Version}
+	dots := &all.own
+	for last, data := old.Version.Time, old.History; len(data) > 0; {
+		item, n := firstItem(data)
+		label, number := splitItem(item)
+		switch last, data = stepFrom(last, number), data[n:]; {
+		case label == itemPrior && len(data) >= 8:
+			all.prior, dots, data = stamp.Version{Time: last, Rand: le.Uint64(data)}, &all.priorDots, data[8:]
+		case label >= itemSeen || n == 0:
+			return dst, false
+		case label >= itemBeaten:
+			all.beaten.Raise(stamp.Log(label-itemBeaten), last)
+		default:
+			dots.Raise(stamp.Log(label-itemOwn), last)
+		}
+	}
+	var dot stamp.Dots
+	dot.Raise(log, from)
+	all.forget(j.forgotten)
+	all.addLower(write.Version, &dot)
+	w := historyWriter{data: dst, last: old.Version.Time}
+	w.writes(&all)
+	return w.data, true
 }
 
-// checkOverwrite holds the history with which e is about to be stored to what a search and a join give.
-func (s *Store) checkOverwrite(e *Entry, history []byte) {
+// joinPlainly is join by one of those two, if either applies.
+func (j *joiner) joinPlainly(old *Record, e *Entry) (top Record, ok bool) {
+	switch {
+	case len(e.History) > 0 || !e.hasOwnDot():
+		return top, false
+	case old.Version.Less(e.Version):
+		top = e.Record
+		j.buffer, ok = j.appendOverwritten(j.buffer[:0], old, &e.Record, e.log(), e.From)
+	default:
+		top = *old
+		j.buffer, ok = j.appendOutlived(j.buffer[:0], old, &e.Record, e.log(), e.From)
+	}
+	top.History = j.buffer
+	return top, ok
+}
+
+// checkJoined holds the record that is about to be stored for e to what a search and a join give.
+func (s *Store) checkJoined(e *Entry, top *Record) {
 	old, _ := s.settled.Get(e.Hash, e.Key)
-	joined, added := (&joiner{forgotten: s.joiner.forgotten}).join(&old, &e.Record, e.history())
-	if !added || joined.Version != e.Version || joined.Flags != e.Flags || joined.Expires != e.Expires || !bytes.Equal(joined.History, history) {
-		invariants.Broken("%v overwrites %v of %q with the history %x, but they join as %v with %x",
-			e.Version, old.Version, string(e.Key), string(history), joined.Version, string(joined.History))
+	want, _ := (&joiner{forgotten: s.joiner.forgotten}).join(&old, &e.Record, e.history())
+	if !bytes.Equal(table.Append(nil, e.Key, top), table.Append(nil, e.Key, &want)) {
+		invariants.Broken("%v and %v of %q settle as %v with the history %x, but join as %v with %x",
+			e.Version, old.Version, string(e.Key), top.Version, string(top.History), want.Version, string(want.History))
 	}
 }
 

@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-func TestOverwriteAgreesWithJoin(t *testing.T) {
-	random, taken := rand.New(rand.NewPCG(1, 2)), 0
+func TestShortcutsAgreeWithJoin(t *testing.T) {
+	random, won, lost := rand.New(rand.NewPCG(1, 2)), 0, 0
 	for range 20_000 {
 		var old Record
 		var quick, full joiner
@@ -30,15 +31,20 @@ func TestOverwriteAgreesWithJoin(t *testing.T) {
 				full.forgotten = quick.forgotten
 			}
 			joined, added := full.join(&old, &e.Record, e.history())
-			if history, ok := quick.overwrite(&old, e); ok {
-				if taken++; !added || joined.Version != e.Version || joined.Flags != e.Flags || !bytes.Equal(history, joined.History) {
-					t.Fatalf("%+v over %+v gives the history %x, but joins as %+v", e, old, history, joined)
+			if top, ok := quick.joinPlainly(&old, e); ok {
+				if top.Version == e.Version {
+					won++
+				} else {
+					lost++
+				}
+				if !added && top.Version != old.Version || !bytes.Equal(table.Append(nil, nil, &top), table.Append(nil, nil, &joined)) {
+					t.Fatalf("%+v and %+v give %+v, but join as %+v", e, old, top, joined)
 				}
 			}
 			old, old.History = joined, bytes.Clone(joined.History)
 		}
 	}
-	if taken < 20_000 {
-		t.Errorf("only %d writes took the short way", taken)
+	if won < 20_000 || lost < 2000 {
+		t.Errorf("only %d winners and %d losers took the short way", won, lost)
 	}
 }

@@ -21,5 +21,6 @@ var storeMutants = []mutant{
 	{"settleBeforeItsPast", settle, "held && !r.within(&s.Horizon)", "false"},
 	{"keepStalePlan", settle, "l.Version() != p.old.Version || ", ""},
 	{"overwriteHigher", shortcuts, " || !old.Version.Less(write.Version)", ""},
+	{"forgetLosersDot", shortcuts, "all.addLower(write.Version, &dot)", "_ = dot"},
 	{"forgetBeatenDots", shortcuts, "\tw.prior(old.Version, &prior)\n\tw.dots(itemBeaten, &beaten)\n", ""},
 }
