@@ -90,7 +90,7 @@ func (b *bench) Pass(_ topology.NodeID, shard keyspace.Shard, req *wire.Request)
 
 func (b *bench) run(op *Op) {
 	b.gateway.Submit(op)
-	b.gateway.FlushAsks()
+	b.gateway.FlushUsual()
 	b.answerer.Answer()
 	for b.gateway.Proceed(); b.asked != 0; b.gateway.Proceed() {
 		from := b.asked

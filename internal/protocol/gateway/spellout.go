@@ -14,6 +14,7 @@ import (
 
 // sweepUsual spells out the usual Ops that the rest of a tick may have to hedge or refuse.
 func (g *Gateway) sweepUsual(prompt bool) {
+	g.entry.TakeAnswers()
 	limit := leastReadWait/2 + g.timeForQueues()
 	g.prompt = prompt
 	g.entry.Sweep(min(g.patience(g.self), g.holdLimit(true), limit), func(c *usual.Call, key int) bool {

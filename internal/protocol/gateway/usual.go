@@ -111,15 +111,26 @@ func (g *Gateway) place(c *usual.Call, key []byte, at *usual.Place) bool {
 	return true
 }
 
-// HasAsks reports whether FlushAsks has anything to send.
-func (g *Gateway) HasAsks() bool { return g.entry.Loaded() }
+// UsualDue reports whether FlushUsual has anything to do.
+func (g *Gateway) UsualDue() bool { return g.entry.Loaded() || g.entry.Gathered() > 0 }
 
-// FlushAsks sends the frames of usual reads.
-func (g *Gateway) FlushAsks() { g.entry.Flush() }
+// FlushUsual takes the answers that have been gathered, and sends the frames of asks.
+func (g *Gateway) FlushUsual() {
+	g.entry.TakeAnswers()
+	g.entry.Flush()
+}
 
-// TakeAnswers takes a frame of them, and reports whether it was well formed.
+// gatherBytes are as many answers as stay in the processor's cache.
+const gatherBytes = 32 << 10
+
+// TakeAnswers takes a frame of them, and reports whether it was well formed. In rounds, no
+// call would end sooner than by the next FlushUsual.
 func (g *Gateway) TakeAnswers(from topology.NodeID, frame []byte) bool {
-	return g.entry.TakeAnswers(&g.peer(from).lane, frame)
+	sound := g.entry.Gather(&g.peer(from).lane, frame)
+	if g.flushGap == 0 || g.entry.Gathered() >= gatherBytes {
+		g.entry.TakeAnswers()
+	}
+	return sound
 }
 
 // entryOwner is the Gateway as a usual.Gateway.
@@ -128,6 +139,17 @@ type entryOwner Gateway
 func (o *entryOwner) SendAsks(to *usual.Lane, frame []byte) { o.network.SendAsks(to.To, frame) }
 
 func (o *entryOwner) ExpandReply(m *wire.Reply) bool { return (*Gateway)(o).ExpandReply(m) }
+
+func (*entryOwner) Expect(c *usual.Call) {
+	op := c.Op.(*Op)
+	prefetch.Head(op, &op.onlyResult)
+}
+
+func (*entryOwner) ExpectValue(c *usual.Call, key, bytes int) {
+	op := c.Op.(*Op)
+	prefetch.Value(&op.Results[key])
+	prefetch.Slice(op.values[len(op.values):min(len(op.values)+bytes, cap(op.values))])
+}
 
 func (o *entryOwner) NoteTrip(from *usual.Lane, asked stamp.Time, m *wire.Reply) {
 	if g, to := (*Gateway)(o), from.Peer.(*peer); to != g.self {

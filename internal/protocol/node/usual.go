@@ -29,16 +29,16 @@ func (n *Node) onUsual(from topology.NodeID, m *wire.Usual) error {
 	return nil
 }
 
-func (n *Node) usualDue() bool { return n.gateway.HasAsks() || n.answerer.Loaded() }
+func (n *Node) usualDue() bool { return n.gateway.UsualDue() || n.answerer.Loaded() }
 
 // flushUsual comes before the replicas' flush, which then has what these reads need of peers.
 func (n *Node) flushUsual() {
 	for n.usualDue() {
-		n.gateway.FlushAsks()
+		n.gateway.FlushUsual()
 		if n.answerer.Loaded() {
 			n.answerer.Answer()
-			n.proceed()
 		}
+		n.proceed()
 	}
 }
 

@@ -17,7 +17,10 @@ import (
 // The standing may be of any age, if it was taken before the call and the store has not been
 // cleared since. The store has every write under its watermark, so an old one only covers fewer
 // tokens. It is of no more use once the horizon has passed its floor.
-func Read(view *nodeview.View, st *Standing, keys Versions, req *wire.Request, rd *Reading) *wire.Reply {
+func Read(view *nodeview.View, st *Standing, store *mvcc.Store, req *wire.Request, rd *Reading) *wire.Reply {
+	keys := &rd.store
+	keys.Store = store
+
 	plain := (req.Verb == wire.Read || req.Verb == wire.Snapshot) && (req.Read.Load == nil || req.Read.Load.TakesAnyValue()) && !req.Read.Versions
 	if !plain || !st.Serving || !st.Clearance.Passes(view, req) || !st.holdsKeys(view.Scopes, req) {
 		return nil
@@ -60,6 +63,19 @@ func Misplaced(table *topology.Scopes, regions topology.RegionSet, req *wire.Req
 	return slices.ContainsFunc(req.Keys, func(key []byte) bool {
 		return !keyspace.Reserved(key) && (table.Of(key) != regions || table.Fences(key))
 	})
+}
+
+// lendingStore is the Versions of a read that keeps no entry, and so needs none made for it.
+type lendingStore struct {
+	*mvcc.Store
+	room mvcc.Entry
+}
+
+func (s *lendingStore) Find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry) {
+	if s.SpillMayShow(view) {
+		return s.Store.Find(hash, key, view)
+	}
+	return s.FindIn(hash, key, view, &s.room)
 }
 
 // onlooker is the Owner of a read that has none. It gives up where the replica would know better.

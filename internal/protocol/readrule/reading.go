@@ -32,6 +32,7 @@ type Reading struct {
 	early bool
 	// raise, unless zero, is the local time that a snapshot's view must reach; see expiry.go.
 	raise stamp.Time
+	store lendingStore
 }
 
 // Key is what a read has found of one key.

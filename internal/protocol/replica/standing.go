@@ -23,6 +23,7 @@ func (s *reads) ReadBy(st *readrule.Standing, req *wire.Request, rd *readrule.Re
 			return nil
 		}
 	}
+	s.addStamped(st, req)
 	return readrule.Read(&s.env.View, st, s.store, req, rd)
 }
 
@@ -51,7 +52,11 @@ func (s *reads) setStanding(st *readrule.Standing) {
 	if st.Regions = s.regions; s.regions != topology.Everywhere {
 		st.NodeHorizon, st.NodeFloor = s.env.horizon, s.env.Floor()
 	}
-	for j := range st.Stamped {
+}
+
+// addStamped sets the one of st.Stamped that a request needs, if any. The logs' ends are seldom in the cache.
+func (s *reads) addStamped(st *readrule.Standing, req *wire.Request) {
+	if j := req.Read.Own.Log - 1; j < topology.Replicas {
 		st.Stamped[j] = s.local().logs[j].lastStamp()
 	}
 }

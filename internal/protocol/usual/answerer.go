@@ -33,9 +33,10 @@ type Answerer struct {
 	asks    []heldAsk
 	spots   []Spot
 	request request
-	// out has the answers to frame to.
-	to  *frame
-	out wire.Usual
+	// out has, from itemsAt, the answers to frame to.
+	to      *frame
+	out     wire.Usual
+	itemsAt int
 }
 
 type frame struct {
@@ -111,12 +112,13 @@ func (a *Answerer) answerThoseInHand() {
 
 // turnTo sends the answers so far, and begins those to a frame.
 func (a *Answerer) turnTo(f *frame) {
-	if len(a.out.Frame) > headerBytes {
+	if len(a.out.Frame) > a.itemsAt {
 		a.node.SendAnswers(a.to.from, &a.out)
 	}
 	a.to, a.out.Frame, a.out.Uses = f, a.out.Frame[:0], a.out.Uses[:0]
 	if f != nil {
 		a.out.Frame = f.append(a.out.Frame)
+		a.itemsAt = len(a.out.Frame)
 	}
 }
 

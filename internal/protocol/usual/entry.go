@@ -55,6 +55,9 @@ type Gateway interface {
 	SendAsks(to *Lane, frame []byte)
 	// ExpandReply leaves a reply with no packed values, or reports false.
 	ExpandReply(m *wire.Reply) bool
+	// Expect says that a call is about to get an answer, and then ExpectValue for which key, and how large.
+	Expect(c *Call)
+	ExpectValue(c *Call, key, bytes int)
 	// NoteTrip is told of a reply that ends an item, and when that was asked for.
 	NoteTrip(from *Lane, asked stamp.Time, m *wire.Reply)
 	// Show gives a call the value of one key. It keeps nothing of m.
@@ -79,8 +82,9 @@ type Entry struct {
 	// loaded are the lanes whose frames the next Flush may send.
 	loaded []*Lane
 	// answer is the room for one.
-	answer wire.Reply
-	spare  []*Crowd
+	answer   wire.Reply
+	gathered gathered
+	spare    []*Crowd
 	// Shared counts the keys that crowds have answered.
 	Shared uint64
 }
@@ -149,19 +153,6 @@ func foldKeys(t *token.Token, keys [][]byte) {
 	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
 		t.FoldKey(keyspace.Hash(keys[i]))
 	}
-}
-
-// TakeAnswers takes a frame of them, and reports whether it was well formed.
-func (e *Entry) TakeAnswers(from *Lane, frame []byte) bool {
-	var h header
-	items, ok := h.parse(frame)
-	for ok && len(items) > 0 {
-		if items, ok = h.parseAnswer(items, &e.answer); ok {
-			e.Reply(from, &e.answer)
-		}
-	}
-	e.answer.Values[0].Bytes = nil
-	return ok
 }
 
 // Reply takes one whose ID IsItem.

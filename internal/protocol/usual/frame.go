@@ -46,21 +46,22 @@ type header struct {
 	terms
 }
 
-const headerBytes = 28
-
+// A header is its base (8 bytes), its high bits (4), and then its restart and era as vectors of one time.
 func (h *header) append(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(h.base)), h.high)
-	return le.AppendUint64(le.AppendUint64(b, uint64(h.restart)), uint64(h.era))
+	return h.appendTime(h.appendTime(b, h.restart), h.era)
 }
 
 // parse returns the frame's items.
 func (h *header) parse(b []byte) (items []byte, ok bool) {
-	if len(b) < headerBytes {
+	if len(b) < 12 {
 		return nil, false
 	}
 	h.base, h.high = timeAt(b), le.Uint32(b[8:])
-	h.restart, h.era = timeAt(b[12:]), timeAt(b[20:])
-	return b[headerBytes:], sound(h.base) && sound(h.restart) && sound(h.era) && h.high < 1<<highBits
+	if b, ok = h.time(b[12:], &h.restart); ok {
+		b, ok = h.time(b, &h.era)
+	}
+	return b, ok && sound(h.base) && h.high < 1<<highBits
 }
 
 func (h *header) requestID(low uint32) uint64 {
@@ -78,7 +79,11 @@ const (
 	zeroTime = math.MinInt32
 )
 
-func (h *header) appendVector(b []byte, v *stamp.Vector) []byte {
+func (h *header) appendVector(b []byte, v *stamp.Vector) []byte { return h.appendTimes(b, v[:]) }
+
+func (h *header) appendTime(b []byte, t stamp.Time) []byte { return h.appendTimes(b, []stamp.Time{t}) }
+
+func (h *header) appendTimes(b []byte, v []stamp.Time) []byte {
 	n := len(v)
 	for n > 0 && v[n-1] == 0 {
 		n--
@@ -107,6 +112,22 @@ func appendWide(b []byte, times []stamp.Time) []byte {
 
 // vector reads one, and returns what follows it.
 func (h *header) vector(b []byte, v *stamp.Vector) (rest []byte, ok bool) {
+	*v = stamp.Vector{}
+	return h.times(b, v[:])
+}
+
+func (h *header) time(b []byte, t *stamp.Time) (rest []byte, ok bool) {
+	var one [1]stamp.Time
+	rest, ok = h.times(b, one[:])
+	*t = one[0]
+	return rest, ok
+}
+
+// vectorBytes returns the size of the vector that begins with this byte.
+func vectorBytes(first byte) int { return 1 + int(first&^wide)*4<<(first>>7) }
+
+// times reads a vector into v, which is all zero.
+func (h *header) times(b []byte, v []stamp.Time) (rest []byte, ok bool) {
 	if len(b) == 0 {
 		return nil, false
 	}
@@ -117,7 +138,7 @@ func (h *header) vector(b []byte, v *stamp.Vector) (rest []byte, ok bool) {
 	if b = b[1:]; n > len(v) || len(b) < n*width {
 		return nil, false
 	}
-	*v, ok = stamp.Vector{}, true
+	ok = true
 	for r := range v[:n] {
 		if width == 8 {
 			v[r] = timeAt(b[8*r:])
@@ -161,9 +182,9 @@ func (m Manner) Verb() wire.Verb {
 }
 
 // An ask is its head, the rest of its request, and its key. The head is the ID (4 bytes), the
-// shard (2), the sizes of the rest (1) and of the key (1), MaxValue (4), the Manner (1), Visited (1)
-// and Now (8). The rest is the cut, and then as the Manner says a token's cut, an Own and a Loader.
-const askHeadBytes = 22
+// shard (2), the sizes of the rest (1) and of the key (1), MaxValue (3), Visited (1) and the
+// Manner (1). The rest is Now, the cut, and then as the Manner says a token's cut, an Own and a Loader.
+const askHeadBytes = 13
 
 // ask is what one is made from.
 type ask struct {
@@ -184,8 +205,8 @@ func (h *header) appendAsk(b []byte, a *ask, key []byte) []byte {
 		manner |= ownWrite
 	}
 	b = le.AppendUint64(b, uint64(a.id)|uint64(a.shard)<<32|uint64(len(key))<<56)
-	b = append(le.AppendUint32(b, uint32(a.maxValue)), byte(manner), a.visited)
-	b = h.appendVector(le.AppendUint64(b, uint64(a.view.now)), &a.view.cut)
+	b = append(le.AppendUint32(b, uint32(min(a.maxValue, keyspace.MaxValueBytes))|uint32(a.visited)<<24), byte(manner))
+	b = h.appendVector(h.appendTime(b, a.view.now), &a.view.cut)
 	if manner&(Snapshot|shared) != 0 {
 		b = h.appendVector(b, a.tokenCut)
 	}
@@ -226,11 +247,14 @@ type request struct {
 // parseAsk sets every field that an ask can have. The others of req must be zero.
 func (h *header) parseAsk(a rawAsk, req *request) bool {
 	manner, read := Manner(a[12]), &req.Read
-	req.ID, req.Verb, req.Visited, req.Now = h.requestID(le.Uint32(a)), manner.Verb(), a[13], timeAt(a[14:])
+	req.ID, req.Verb, req.Visited = h.requestID(le.Uint32(a)), manner.Verb(), a[11]
 	req.Era, req.Restart, req.key[0], req.Keys = h.era, h.restart, a.key(), req.key[:]
-	read.MaxValue, read.Own, read.Load, read.Guessed = int(le.Uint32(a[8:])), wire.Own{}, nil, 0
+	read.MaxValue, read.Own, read.Load, read.Guessed = int(le.Uint32(a[8:])%(1<<24)), wire.Own{}, nil, 0
 	read.ReadsThrough, read.OnlyRows, read.ExactAfter = manner&ReadsThrough != 0, manner&OnlyRows != 0, stamp.Never
-	b, ok := h.vector(a[askHeadBytes:askHeadBytes+int(a[6])], &req.Cut)
+	b, ok := h.time(a[askHeadBytes:askHeadBytes+int(a[6])], &req.Now)
+	if ok {
+		b, ok = h.vector(b, &req.Cut)
+	}
 	if read.Shared = manner&shared != 0; ok && manner&(Snapshot|shared) != 0 {
 		b, ok = h.vector(b, &read.TokenCut)
 	}
@@ -245,12 +269,12 @@ func (h *header) parseAsk(a rawAsk, req *request) bool {
 			read.Load, b = &req.load, b[8:]
 		}
 	}
-	return ok && len(b) == 0 && sound(req.Now) && read.MaxValue <= keyspace.MaxValueBytes
+	return ok && len(b) == 0 && read.MaxValue <= keyspace.MaxValueBytes
 }
 
-// An answer is its ID (4 bytes), the value's size (2), its facts (1) and type (1), Now (8), the past,
-// the expiry (8) if it has one, and the value.
-const answerHeadBytes = 16
+// An answer is its ID (4 bytes), the value's size (2), its facts (1) and type (1), three vectors, and the
+// value. Those have the past, Now and the expiry.
+const answerHeadBytes = 8
 
 // The facts are as in a wire.Value.
 const (
@@ -259,7 +283,6 @@ const (
 	written
 	sought
 	hint
-	expires
 	// held is no answer. It says that the replica has taken the item as a request.
 	held
 )
@@ -281,25 +304,40 @@ func simple(m *wire.Reply) bool {
 	return m.Outcome == wire.OK && len(m.Values) == 1 && len(m.Marks) == 0 && m.Miss == nil
 }
 
-// appendAnswer leaves out a past that the asker has already.
+// appendAnswer leaves out the times that the asker's token has already, whose cut is known.
 func (h *header) appendAnswer(b []byte, m *wire.Reply, known *stamp.Vector) []byte {
 	v := &m.Values[0]
-	facts := fact(v.Found, found) | fact(v.Packed, packed) | fact(v.Written, written) | fact(v.Sought, sought) |
-		fact(v.Hint, hint) | fact(v.Expires != 0, expires)
+	facts := fact(v.Found, found) | fact(v.Packed, packed) | fact(v.Written, written) | fact(v.Sought, sought) | fact(v.Hint, hint)
 	b = le.AppendUint64(b, uint64(uint32(m.ID))|uint64(len(v.Bytes))<<32|uint64(facts)<<48|uint64(v.Type)<<56)
-	if b = le.AppendUint64(b, uint64(m.Now)); known.Covers(&m.Past) {
+	if known.Covers(&m.Past) {
 		b = append(b, 0)
 	} else {
 		b = h.appendVector(b, &m.Past)
 	}
-	if v.Expires != 0 {
-		b = le.AppendUint64(b, uint64(v.Expires))
+	now := m.Now
+	if now <= max(known.Max(), m.Past.Max()) {
+		now = 0
 	}
-	return append(b, v.Bytes...)
+	return append(h.appendTime(h.appendTime(b, now), v.Expires), v.Bytes...)
 }
 
 func appendHeld(b []byte, id uint64) []byte {
-	return append(le.AppendUint64(le.AppendUint64(b, uint64(uint32(id))|held<<48), 0), 0)
+	return append(le.AppendUint64(b, uint64(uint32(id))|held<<48), 0, 0, 0)
+}
+
+// skimAnswer returns the ID and the value's size of the first of some answers.
+func skimAnswer(items []byte) (id uint32, size int, rest []byte, ok bool) {
+	end := answerHeadBytes
+	for range 3 {
+		if end >= len(items) {
+			return 0, 0, nil, false
+		}
+		end += vectorBytes(items[end])
+	}
+	if size = int(le.Uint16(items[4:])); end+size > len(items) {
+		return 0, 0, nil, false
+	}
+	return le.Uint32(items), size, items[end+size:], true
 }
 
 // parseAnswer sets every field that an answer can have. The others of m and its one value must be zero.
@@ -308,18 +346,18 @@ func (h *header) parseAnswer(items []byte, m *wire.Reply) (rest []byte, ok bool)
 		return nil, false
 	}
 	size, facts, v := int(le.Uint16(items[4:])), items[6], &m.Values[0]
-	m.ID, m.Outcome, m.Now, m.Restart = h.requestID(le.Uint32(items)), wire.OK, timeAt(items[8:]), h.restart
+	m.ID, m.Outcome, m.Restart = h.requestID(le.Uint32(items)), wire.OK, h.restart
 	if facts&held != 0 {
 		m.Outcome = wire.Held
 	}
 	v.Found, v.Packed, v.Written, v.Sought, v.Hint = facts&found != 0, facts&packed != 0, facts&written != 0, facts&sought != 0, facts&hint != 0
-	v.Type, v.Expires = table.Type(items[7]), 0
-	if rest, ok = h.vector(items[answerHeadBytes:], &m.Past); ok && facts&expires != 0 {
-		if ok = len(rest) >= 8; ok {
-			v.Expires, rest = timeAt(rest), rest[8:]
-		}
+	if rest, ok = h.vector(items[answerHeadBytes:], &m.Past); ok {
+		rest, ok = h.time(rest, &m.Now)
 	}
-	if !ok || size > len(rest) || v.Type >= table.Types || !sound(m.Now) || !sound(v.Expires) {
+	if ok {
+		rest, ok = h.time(rest, &v.Expires)
+	}
+	if v.Type = table.Type(items[7]); !ok || size > len(rest) || v.Type >= table.Types {
 		return nil, false
 	}
 	v.Bytes = rest[:size:size]

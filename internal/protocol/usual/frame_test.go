@@ -44,7 +44,7 @@ func TestAnItemStandsForItsRequestOrReply(t *testing.T) {
 
 		coin := func() bool { return dice.IntN(2) == 0 }
 		value := wire.Value{Found: coin(), Packed: coin(), Written: coin(), Sought: coin(), Hint: coin(), Type: 1, Expires: someTimes(dice)[0], Bytes: []byte("455")}
-		reply, got := &wire.Reply{ID: id, Past: someTimes(dice), Now: base, Restart: h.restart, Values: []wire.Value{value}}, new(wire.Reply)
+		reply, got := &wire.Reply{ID: id, Past: someTimes(dice), Now: 2 * base, Restart: h.restart, Values: []wire.Value{value}}, new(wire.Reply)
 		Spell(&wire.Usual{Answers: true, Frame: h.appendAnswer(h.append(nil), reply, new(stamp.Vector))}, func(_ keyspace.Shard, m wire.Message) { got = m.(*wire.Reply) })
 		if !reflect.DeepEqual(got, reply) {
 			t.Fatalf("%+v became %+v", reply, got)

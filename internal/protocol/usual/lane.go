@@ -15,10 +15,12 @@ type Lane struct {
 	sent, answered uint8
 	// sentAt is when the last of them left.
 	sentAt stamp.Time
-	// frame is empty, or has the header and the items that have yet to leave. The first of those is of call first.
-	frame  []byte
-	header header
-	first  uint64
+	// frame is empty, or has the header and then, from itemsAt, the items that have yet to leave. The
+	// first of those is of call first.
+	frame   []byte
+	itemsAt int
+	header  header
+	first   uint64
 	// crowds are those that the frame will have too, and asked has a tag for some of its keys.
 	crowds []*Crowd
 	asked  [16]uint16
@@ -43,6 +45,7 @@ func (e *Entry) open(l *Lane, c *Call) {
 		l.header, l.first = header{e.summary.Env.Now, now}, c.number
 		clear(l.asked[:])
 		l.frame = l.header.append(l.frame)
+		l.itemsAt = len(l.frame)
 		e.list(l)
 	}
 }
@@ -62,7 +65,7 @@ func (e *Entry) send(l *Lane) {
 	for _, crowd := range l.crowds {
 		crowd.ask()
 	}
-	if l.crowds = l.crowds[:0]; len(l.frame) > headerBytes {
+	if l.crowds = l.crowds[:0]; len(l.frame) > l.itemsAt {
 		if l.sent-l.answered == window {
 			l.answered++
 		}
