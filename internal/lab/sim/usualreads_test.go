@@ -223,3 +223,27 @@ func TestUsualReadsTakeTheLateAnswerOfTheirFirstReplica(t *testing.T) {
 		}
 	})
 }
+
+func TestUsualReadsStayAwayFromASlowReplicaUntilItIsQuick(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		entry, slow := w.seatEntry()
+		asked := w.watchAsks(entry)
+		askedOfSlow := func(span stamp.Time) (n int) {
+			*asked = nil
+			for end := w.now + span; w.now < end; w.runFor(ms / 4) {
+				entry.node.Gateway().Heard(slow.id) // as if it had other things to say, and so is never silent
+				entry.together(gateway.Op{})
+			}
+			return len(slices.DeleteFunc(*asked, func(m *machine) bool { return m != slow }))
+		}
+		slow.pipeTo(entry.id).lag = 30 * ms
+		askedOfSlow(second)
+		if n := askedOfSlow(5 * second); n > 0 {
+			w.failf("slow reads: %d went to %v", n, slow)
+		}
+		slow.pipeTo(entry.id).lag = 0
+		if askedOfSlow(2 * second); askedOfSlow(second) < 2000 {
+			w.failf("shunned: %v gets few reads, though it is quick again", slow)
+		}
+	})
+}

@@ -93,6 +93,8 @@ const (
 	calmTrip = 2 * ms
 	// A replica is slow once its trips pass the mean by one part in slowShare, and calmTrip more.
 	slowShare = 8
+	// It crawls once they are twice the mean, and crawlMargin more.
+	crawlMargin = 8 * ms
 	// slowFor is how long new requests then go to others.
 	slowFor = stamp.Second
 	// shunFor is how long a node is avoided after it was silent or could not serve.
