@@ -144,7 +144,11 @@ func (s *intake) admitRun(r stamp.Region, entries []mvcc.Raw) {
 			continue
 		}
 		room -= bytes
-		s.store.Take(e, keyspace.Hash(e.Key()))
+		if s.env.Tuning.Has(nodeview.ChainEntries) {
+			s.store.Add(e.Entry())
+		} else {
+			s.store.Take(e, keyspace.Hash(e.Key()))
+		}
 		s.env.Incoming += bytes
 		s.noteWritten(e.From(), len(e))
 		e.Deps(&deps)
