@@ -214,7 +214,7 @@ func (s *holdings) keyless() bool { return s.env.Scopes.Founds(s.regions) && s.s
 func (s *holdings) SharedBytes() int64 {
 	if s.spilled.Empty() {
 		logs, unsettled := s.HeapBytes()
-		return min(logs, unsettled)
+		return min(logs, unsettled-s.store.DetachedBytes())
 	}
 	return min(s.local().logBytes(), s.store.UnsettledBytes(s.home))
 }
