@@ -283,8 +283,7 @@ func (x *crossing) last() *KeptResult { return &x.results[len(x.results)-1] }
 
 // entryOf returns one that can be kept, for a record whose own may be nil.
 func entryOf(key []byte, r *Record, e *Entry) *Entry {
-	switch {
-	case e == nil:
+	if e == nil {
 		e = &Entry{Record: *r}
 		e.Own(key, r.Value)
 	}

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace/keyspacetest"
@@ -9,8 +8,6 @@ import (
 )
 
 const craftedHash, craftedKeys = 0xabcde << 44, 40_000
-
-func craftedKey(i int) []byte { return keyspacetest.KeyUnder(fmt.Sprintf("%08d", i), craftedHash) }
 
 // There are so many that a district has several buckets of a calendar.
 func TestDisplacedKeysExpireAndArePurged(t *testing.T) {

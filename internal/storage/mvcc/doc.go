@@ -7,11 +7,13 @@
 //
 // The files, by subject:
 //
-//   - A record, its kinds and their one order: record, entry.
-//   - Its history, and the merge: history, historyformat, join, shortcuts; released for old data.
+//   - A record, its kinds and their one order: record. An entry, and its bytes: entry, raw.
+//   - The short path of a plain entry: plain and plains hold it, and settle puts it in the table.
+//   - Its history, and the merge: history, historyformat, items, join, shortcuts; released for old data.
 //   - The parts of a history: writes, dots, revision, rows, marks.
 //   - A read: store, lookup, changes. Spill and archived look on disk.
-//   - Unsettled entries: chain, chains, alikechains, queue, walk, stuck. Put and early settle them.
+//   - Other unsettled entries: chain, chains, alikechains. All of them: queue, walk, stuck, detach.
+//   - Records that come settled: put, early, inorder.
 //   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps, message. Changes of TTL: retime. Decisions: decided, dates.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
 //   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -38,13 +39,13 @@ func TestRawHoldsEveryEntry(t *testing.T) {
 		"with a history":       {func(e *Entry) { e.History = []byte{0} }, false},
 		"a list":               {func(e *Entry) { e.Type = table.List }, false},
 		"of no log":            {func(e *Entry) { e.Coordinator = 0 }, false},
-		"the cluster's own":    {func(e *Entry) { e.Key = []byte(keyspace.RetainKey) }, false},
+		"the cluster's own":    {func(e *Entry) { e.Key = keyspace.RetainKey }, false},
 		"with an early time":   {func(e *Entry) { e.From, e.Deps = 5, stamp.Vector{4} }, true},
 	} {
 		e := usualEntry()
 		c.change(e)
 		e.Hash = keyspace.Hash(e.Key)
-		data := append(AppendRaw([]byte("before"), e)[len("before"):], "after"...)
+		data := slices.Concat(AppendRaw([]byte("before"), e)[len("before"):], []byte("after"))
 		r, rest, ok := CutRaw(data)
 		if !ok || string(rest) != "after" || len(r) != len(FirstRaw(data)) || len(r) > RawBytes(e) {
 			t.Fatalf("%s: cut %d bytes, and left %q", name, len(r), rest)
