@@ -93,9 +93,7 @@ func (s *versions) visitUnsettled(from, end uint64, view *mvcc.View, visit func(
 			visit(key)
 		}
 	}
-	for e := range s.store.Unsettled() {
-		if first <= e.Hash && e.Hash <= last {
-			visit(e.Key)
-		}
+	for key := range s.store.UnsettledKeys(first, last) {
+		visit(key)
 	}
 }

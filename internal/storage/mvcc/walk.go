@@ -25,7 +25,7 @@ func (w *Walk) Step(visit func(*Entry)) {
 	const maxEntries, maxBytes = 32, 256 << 10
 	var bytes int64
 	for n := 0; n < maxEntries && bytes < maxBytes && !w.Done(); n++ {
-		e, plain := w.store.entryOf(w.left[0]), w.left[0].entry == nil
+		e, plain := w.store.entryOf(w.left[0], new(Entry)), w.left[0].entry == nil
 		w.left[0] = queued{}
 		w.left = w.left[1:]
 		if e.is(diverted) || w.store.Has(e) || plain && w.store.diversions != w.diversions && w.store.LacksEntry(e) {

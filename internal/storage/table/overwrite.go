@@ -3,11 +3,13 @@ package table
 import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
-	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
 // Set in steps, for a batch of keys that Warm has just looked up, and with no second search.
 // From Warm until the last Overwrite, no key may be added or deleted, and no block may move.
+
+// maxPlannedBytes bounds the holes that a batch leaves, since none is closed until it ends.
+const maxPlannedBytes = 32 << 10
 
 // Found reports whether Warm found key's record, and if so fills in a zero r. It may miss one.
 func (l *Lookup) Found(key []byte, r *Record) bool {
@@ -23,7 +25,7 @@ func (l *Lookup) Found(key []byte, r *Record) bool {
 
 // Plan says what size the key's next record will have. It reports whether Overwrite can store that.
 func (l *Lookup) Plan(size int) bool {
-	if size > slab.MaxBlockBytes {
+	if size > maxPlannedBytes {
 		return false
 	}
 	arena := l.Table.arena
@@ -31,10 +33,10 @@ func (l *Lookup) Plan(size int) bool {
 		return false
 	}
 	oldSize := l.block().size()
-	if oldSize <= slab.MaxBlockBytes {
+	if oldSize <= maxPlannedBytes {
 		l.from = arena.ExpectClass(oldSize)
 	}
-	return oldSize <= slab.MaxBlockBytes
+	return oldSize <= maxPlannedBytes
 }
 
 // WarmPlanned fetches the start of the blocks that planned records will probably go to.

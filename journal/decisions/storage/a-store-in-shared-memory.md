@@ -1,9 +1,10 @@
 # A store in shared memory
 
 - About: readers in other processes, with no lock
-- State: current
+- State: replaced
 - Commit: 173bc5bd
-- Test: `TestAWriterThatIsBusyPausedOrKilledNeverBlocksOrMisleadsAReader`, `TestAReaderAgreesWithItsStore`, `TestSchedulesThatReadSharedStores`
+
+The readers, their ring and their tests were deleted in 646856fe; see [a copy with no object](a-copy-with-no-object.md). The memory file stays.
 
 The store can be read from another process. On Linux every node keeps its arenas there, so that they [outlast a planned restart](a-restart-that-keeps-memory.md). [The door](the-door.md) answered reads from them, but was slower under load, and was taken out.
 

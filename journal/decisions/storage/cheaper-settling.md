@@ -1,8 +1,10 @@
 # Cheaper settling
 
 - About: what each copy of a write costs
-- State: current
+- State: replaced
 - Commit: f2bb757c
+
+[A copy with no object](a-copy-with-no-object.md) carries on from here.
 
 ## The problem
 

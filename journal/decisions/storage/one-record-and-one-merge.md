@@ -3,7 +3,7 @@
 - About: which record of a key wins, and what a record stores
 - State: current
 - Commit: 9dd36edd
-- Test: `TestOrderAndRepetitionMakeNoDifferenceToAJoin`, `TestLookupsAndThinnedBacklogsAgreeWithTheJoin`, `TestOverwriteAgreesWithJoin`
+- Test: `TestOrderAndRepetitionMakeNoDifferenceToAJoin`, `TestLookupsAndThinnedBacklogsAgreeWithTheJoin`, `TestShortcutsAgreeWithJoin`
 
 ## The problem
 
@@ -25,7 +25,7 @@ We had meant to store the kind as one number too. But a settled record can be a 
 
 ## Evidence
 
-`TestOrderAndRepetitionMakeNoDifferenceToAJoin` joins 10,000 sets of entries of every kind, in random orders and groupings, and wants the same bytes of history. `TestLookupsAndThinnedBacklogsAgreeWithTheJoin` and `TestOverwriteAgreesWithJoin` hold the shortcuts to it. The marks of atomic changes of TTL are left out: one that arrives after its change has been replaced stays until it is swept, which no read can tell.
+`TestOrderAndRepetitionMakeNoDifferenceToAJoin` joins 10,000 sets of entries of every kind, in random orders and groupings, and wants the same bytes of history. `TestLookupsAndThinnedBacklogsAgreeWithTheJoin` and `TestShortcutsAgreeWithJoin` hold the shortcuts to it. The marks of atomic changes of TTL are left out: one that arrives after its change has been replaced stays until it is swept, which no read can tell.
 
 The simulator's digest over 800 schedules was unchanged, once the type's byte was left out of long histories. That byte shows in the free memory that nodes report.
 
