@@ -9,6 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
 
 // The short path of a write at its entry node. The usual write is a Set or a Del with its client's ID,
@@ -46,6 +47,13 @@ func (op *Op) isUsualWrite() bool {
 	return op.ID.Time > op.Follows && !op.FixedVersion && !op.Plain && op.Revision == 0 &&
 		op.dropped == nil && len(op.Keys) == 1 && len(op.Keys[0]) <= keyspace.MaxKeyBytes && !keyspace.Reserved(op.Keys[0]) &&
 		len(op.Value) <= largeBytes && op.TTL >= 0 && op.TTL <= stamp.Never/2
+}
+
+// PrefetchWrite fetches as much of the Op as a usual write uses.
+func (op *Op) PrefetchWrite() {
+	prefetch.Head(op, &op.onlyResult)
+	prefetch.Head(&op.slot, &op.command)
+	prefetch.Head(&op.Value, &op.Ticket)
 }
 
 // resetUsualWrite clears what one has besides a usual read's fields.
@@ -205,16 +213,17 @@ func (g *Gateway) spellOutWrites(picks func(*sentWrite) bool) {
 	}
 }
 
-// sweepUsualWrites spells out those that the rest of a tick may have to hedge, or that have used half of
-// their time. The tick was due so long ago, and unless it is prompt their answers may be waiting unread; see excuse.
+// sweepUsualWrites spells out those that the rest of a tick may have to hedge, or whose time could end before
+// the next two. The tick was due so long ago, and unless it is prompt their answers may be waiting unread; see excuse.
 func (g *Gateway) sweepUsualWrites(late stamp.Time, prompt bool) {
-	now, half := g.env.Mono, (g.env.Tuning.WriteWait+writeRounds*g.flushGap)/2
+	now := g.env.Mono
+	soon := now + 2*(g.env.Tuning.Heartbeat+g.flushGap)
 	g.spellOutWrites(func(w *sentWrite) bool {
 		if !prompt {
 			w.deadline += min(late, now-w.sentAt)
 		}
-		if w.deadline-now <= half || !prompt {
-			return w.deadline-now <= half
+		if w.deadline <= soon || !prompt {
+			return w.deadline <= soon
 		}
 		overdue, _ := g.hasHadItsTime(new(g.partOfWrite(w)), now-max(w.sentAt, w.queuedTill), true)
 		return overdue
