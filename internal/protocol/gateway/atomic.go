@@ -167,8 +167,7 @@ func (c *atomic) next(g *Gateway) {
 	case len(c.later) > 0:
 		c.parts, c.later = c.later, nil
 		g.sendStep(op)
-	case step == wire.MarkStep, c.Plain && step == wire.CommitStep:
-		// Listings and counts look at no commit record, so a plain write's values go first.
+	case step == wire.MarkStep:
 		g.startStep(op, c.atomicWrite, step+1)
 	default:
 		g.finishLater(c.atomicWrite, op)
@@ -176,11 +175,8 @@ func (c *atomic) next(g *Gateway) {
 	}
 }
 
-// end knows that a write can no longer fail once it has committed.
 func (c *atomic) end(g *Gateway, err error) error {
-	if g.endTurn(c, err); c.request.Write.Step > wire.CommitStep {
-		return nil
-	}
+	g.endTurn(c, err)
 	return err
 }
 

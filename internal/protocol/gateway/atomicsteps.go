@@ -105,7 +105,7 @@ func (a *atomicWrite) describeStep(req *wire.Request, i int) {
 func (a *atomicWrite) endStep(op *Op) {
 	req := &op.request
 	req.Cut.Merge(&op.past)
-	if req.Write.Step == wire.CommitStep || req.Write.Step == wire.ApplyStep {
+	if req.Write.Step == wire.CommitStep {
 		// The list of recent writes cannot stand for several keys.
 		op.Token.Saw(&req.Cut, a.mark.Version.Time)
 		op.Token.FoldPassed(&req.Cut)
