@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -94,7 +95,15 @@ func TestPoolsLeaveAloneAWriterWhoWaitsForEachReply(t *testing.T) {
 // The winner depends on a write of the second region, which is slow to reach the third. The
 // third has the winner long before it can show it, and must not show the loser's session an older value.
 func TestPoolsGiveTheirWritersTheWinnersDependencies(t *testing.T) {
-	slowToThird := func(p *plan) { poolsAtOnce(p); p.wan[1][2], p.wan[2][1] = 450*ms, 450*ms }
+	t.Run("on the short path", func(t *testing.T) { poolBehindASlowDependency(t, 0) })
+	t.Run("on the long one", func(t *testing.T) { poolBehindASlowDependency(t, nodeview.LongPath) })
+}
+
+func poolBehindASlowDependency(t *testing.T, switches nodeview.Switch) {
+	slowToThird := func(p *plan) {
+		poolsAtOnce(p)
+		p.tuning.Switches, p.wan[1][2], p.wan[2][1] = switches, 450*ms, 450*ms
+	}
 	direct(t, Chaos, []int{3, 3, 3}, slowToThird, func(w *world) {
 		home, third := w.regions[0][0], w.regions[2][0]
 		w.runFor(2 * second)

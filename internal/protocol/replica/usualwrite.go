@@ -58,7 +58,10 @@ func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 		return false
 	}
 	hash := keyspace.Hash(m.Key)
-	top, _ := s.store.FindIn(hash, m.Key, &mvcc.Everything, &s.env.decoded)
+	var top mvcc.Record
+	if m.Deletes || born <= s.store.DerivedUpTo() { // most sets need no lookup
+		top, _ = s.store.FindIn(hash, m.Key, &mvcc.Everything, &s.env.decoded)
+	}
 	if born <= top.Version.Time && (top.Flags&mvcc.Filled != 0 || mvcc.Decided(&top)) || s.isCrowded(hash) { // it may be buried, or pooled
 		return false
 	}

@@ -32,7 +32,7 @@ var writeMutants = []mutant{
 	{"loggedWhenBehind", coordinator, "s.current && ", ""},
 	{"loggedAfterALoss", coordinator, "s.gate.Untroubled(era) && ", ""},
 	{"loggedWhenOld", coordinator, "s.env.Now-born > givenUpAfter || ", ""},
-	{"loggedWhenBuried", coordinator, "born <= top.Version.Time &&", "born < 0 &&"},
+	{"loggedWhenBuried", coordinator, " || born <= s.store.DerivedUpTo()", ""},
 	{"loggedAnywhere", coordinator, " || !s.env.Scopes.WritesAsUsual(m.Key, s.regions)", ""},
 	{"loggedWhenFull", coordinator, " && s.env.admits(s.room.headroom)", ""},
 }
