@@ -69,7 +69,11 @@ func (s *decisions) holdPurge(stable stamp.Time) stamp.Time {
 	settled := mvcc.View{At: s.store.Horizon}
 	for r := range s.env.Map.LiveIn(s.regions) {
 		key := decider.ProposalKeys[r]
-		if record, _ := s.store.FindInMemory(keyspace.Hash(key), key, &settled); len(record.Value) > 0 {
+		hash := keyspace.Hash(key)
+		if !s.store.MayHaveReserved(hash) {
+			continue
+		}
+		if record, _ := s.store.FindInMemory(hash, key, &settled); len(record.Value) > 0 {
 			if last := wire.ProposalHead(record.Value); last.Open {
 				stable = min(stable, last.Since)
 			}
