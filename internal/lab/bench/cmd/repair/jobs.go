@@ -27,16 +27,19 @@ var jobs = []job{
 	{"steady", "does nothing for 8 s, for comparison", nil, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }, nil, 0},
 	{"restart", "restarts a node as planned", nil, command("restart", struck), nil, 0},
 	{"together", "restarts all nodes at once", nil, command("restart", "--together"), nil, 0},
-	{"crash", "starts a node that has just been killed", fault("kill", struck), thenReady(fault("restart", struck)), nil, 7 * time.Second},
-	{"absence", "starts a node that was killed -away ago", thenAway(fault("kill", struck)), thenReady(fault("restart", struck)), away, 10 * time.Second},
+	{"down", "leaves a killed node down for 8 s, for comparison; a job that starts it must follow", kill, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }, nil, 0},
+	{"crash", "starts a node that has just been killed", kill, thenReady(fault("restart", struck)), nil, 7 * time.Second},
+	{"absence", "starts a node that was killed -away ago", thenAway(kill), thenReady(fault("restart", struck)), away, 10 * time.Second},
 	{"rebuild", "starts a node with an empty disk", fault("kill", struck), thenReady(fault("wipe", struck)), nil, 10 * time.Second},
+	{"drain", "moves a node's replicas to a new one; no job may strike it afterwards", addHeir, command("drain", struck), nil, 10 * time.Second},
+	{"region", "adds a region of three nodes, with no delay between the two", startRegion, addRegion, nil, 20 * time.Second},
 	{"healing", "joins two regions that were cut apart -away ago", thenAway(fault("cut", home)), heal, away, 5 * time.Second},
 	{"expiry", "lets a million keys expire at once", loadExpiring, awaitExpiry, new(expireAfter), 0},
 }
 
 // length is that of the job's load.
 func (j job) length() time.Duration {
-	length := 12*time.Second + time.Duration(float64(j.forEachGB)*float64(*keyCount**valueBytes)/1e9)
+	length := 12*time.Second + time.Duration(*allowance*float64(j.forEachGB)*float64(*keyCount**valueBytes)/1e9)
 	if j.lead != nil {
 		length += *j.lead * 5 / 4
 	}
@@ -57,6 +60,10 @@ func jobsNamed(names []string) (chosen []job, ok bool) {
 func pause(ctx context.Context, d time.Duration) error {
 	ctxtime.Sleep(ctx, d)
 	return ctx.Err()
+}
+
+func kill(ctx context.Context, r *rig) error {
+	return cmp.Or(fault("kill", struck)(ctx, r), uncache(r.File().Nodes[0].Dir))
 }
 
 func thenAway(first step) step {

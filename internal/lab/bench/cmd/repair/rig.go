@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
@@ -20,7 +21,13 @@ type rig struct {
 	keys *keys
 	// before has each node's report from the start of the job.
 	before []survey.Report
+	// repaired is the node whose keys are checked in the end.
+	repaired  clusterfile.Node
+	added     []clusterfile.Node
+	processes []*exec.Cmd
 }
+
+const pollEvery = 50 * time.Millisecond
 
 func fault(action string, targets ...string) step {
 	return func(ctx context.Context, r *rig) error {
@@ -57,7 +64,7 @@ func (r *rig) await(ctx context.Context, holds func(node int, now *survey.Report
 		for i, now := range r.reports(ctx) {
 			done = done && holds(i, &now)
 		}
-		if done || pause(ctx, 50*time.Millisecond) != nil {
+		if done || pause(ctx, pollEvery) != nil {
 			return ctx.Err()
 		}
 	}
@@ -102,6 +109,7 @@ func (r *rig) measure(ctx context.Context, j job) error {
 		return err
 	}
 	after := r.reports(ctx)
+	peer := &after[1]
 	s, err := awaitBookings()
 	if err != nil {
 		return err
@@ -109,6 +117,9 @@ func (r *rig) measure(ctx context.Context, j job) error {
 	var copied uint64
 	var stood time.Duration
 	for i, now := range after {
+		if now.Started.IsZero() {
+			continue
+		}
 		if old := &r.before[i]; old.Started.Equal(now.Started) {
 			now.Counters.CopiedBytes, now.Stalled = now.Counters.CopiedBytes-old.Counters.CopiedBytes, now.Stalled-old.Stalled
 		}
@@ -116,7 +127,7 @@ func (r *rig) measure(ctx context.Context, j job) error {
 	}
 	second := func(after time.Duration) int { return min(int((began.Sub(loaded) + after).Seconds()), len(s.Timeline)) }
 	p99, slowest := latencies(s.Timeline[second(0):second(took+2*time.Second)])
-	fmt.Printf("%-9s %8.2f %8.2f %10d %15d %15.1f %16.1f %8d %8d %6d\n", j.name, float64(after[0].MemoryBytes-after[0].LogBytes)/1e9, took.Seconds(),
+	fmt.Printf("%-9s %8.2f %8.2f %10d %15d %15.1f %16.1f %8d %8d %6d\n", j.name, float64(peer.MemoryBytes-peer.LogBytes)/1e9, took.Seconds(),
 		copied/1e6, stood.Milliseconds(), p99, slowest, s.Refusals, s.Aborted, s.Wrong)
 	if over := began.Sub(loaded) + took - j.length(); over > 0 {
 		fmt.Printf("  (the bookings ended %.0f s before it)\n", over.Seconds())
