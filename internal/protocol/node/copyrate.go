@@ -5,21 +5,25 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // State copies go at Tuning.CopyRate between idle nodes. As their source gets busy they
 // slow down, to a share of what it ordinarily sends, so that a restart causes no storm.
 // From there they speed up again, for as long as its calls take little longer than before.
+// A copy in bulk may go on past CopyRate in that way, up to what the link and the copier's disk take.
 
 // pacing measures the node's load, and sets the rate of copies by it.
 type pacing struct {
 	// served counts the requests of other nodes.
-	served              uint64
-	ops, taken, traffic meter
-	steps               uint64 // bytes copied either way, at the last tick
-	began, stepAt       stamp.Time
+	served                       uint64
+	ops, taken, traffic, sourced meter
+	steps                        uint64 // bytes copied either way, at the last tick
+	began, stepAt                stamp.Time
 	// ordinary is the traffic before copying began. A copier's forwarded reads add
 	// to it afterwards, and should not earn it more.
 	ordinary int64
 	// usualDelay is that of calls before copying began, and earned the rate that has left it about so.
 	usualDelay float64
 	earned     int64
-	progress   copyProgress
+	// usualSync is the node's SyncWait from before copying earned any.
+	syncs     syncTimes
+	usualSync stamp.Time
+	progress  copyProgress
 }
 
 // meter is the recent rate of a counter, a second.
@@ -42,6 +46,7 @@ func (n *Node) paceCopies() {
 	p.ops.note(calls.Reads+calls.Writes+p.served, elapsed, opsSpan)
 	p.taken.note(c.Taken, elapsed, opsSpan)
 	p.traffic.note(c.BytesSent-c.SourcedBytes, elapsed, trafficSpan)
+	p.sourced.note(c.SourcedBytes, elapsed, earnSpan)
 	if steps := c.CopiedBytes + c.SourcedBytes; steps != p.steps {
 		p.steps, p.stepAt = steps, env.Mono
 	} else if env.Mono-p.stepAt > trafficSpan {
@@ -49,10 +54,17 @@ func (n *Node) paceCopies() {
 	}
 	n.followCopies(elapsed)
 	least := p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
-	env.Repair.Copies.Rate = p.earn(least, env.Tuning.CopyRate, n.gateway.Delay(), env.Mono, elapsed)
+	full, delay := env.Tuning.CopyRate, max(n.gateway.Delay(), env.Repair.CopiersQueueing())
+	if sync := n.SyncWait(); env.Mono-p.began <= crowdSpan {
+		p.usualSync += (sync - p.usualSync) * min(elapsed, earnSpan) / earnSpan
+	} else if float64(sync) > syncFactor*float64(p.usualSync)+float64(delaySlack) {
+		delay = stamp.Never
+	}
+	env.Repair.Copies.Rate = min(p.earn(least, full, delay, env.Mono, elapsed), full)
+	env.Repair.Earned.Rate = p.earned
 }
 
-// earn returns a rate between least and full, given the present delay of calls.
+// earn returns a rate from least up, given the present delay of calls. It passes full only as far as copies use it.
 func (p *pacing) earn(least, full int64, delay, now, elapsed stamp.Time) int64 {
 	switch {
 	case p.began == now: // nothing is being copied
@@ -60,9 +72,9 @@ func (p *pacing) earn(least, full int64, delay, now, elapsed stamp.Time) int64 {
 		p.earned = 0
 	case float64(delay) > delayFactor*p.usualDelay+float64(delaySlack):
 		p.earned -= p.earned * int64(min(elapsed, yieldSpan)) / int64(yieldSpan)
-	case now-p.stepAt < yieldSpan:
-		p.earned = max(p.earned, full/slowestDivisor)
-		p.earned = min(p.earned+p.earned*int64(min(elapsed, earnSpan))/int64(earnSpan), full)
+	case now-p.stepAt < earnSpan && now-p.began > crowdSpan:
+		p.earned = max(p.earned, least)
+		p.earned = min(p.earned+p.earned*int64(min(elapsed, earnSpan))/int64(earnSpan), max(full, 2*p.sourced.rate))
 	}
 	return max(least, p.earned)
 }

@@ -91,3 +91,28 @@ func bare() *Node {
 	n.gateway = gateway.New(gateway.Config{Env: &n.env.View, Rand: rand.New(rand.NewPCG(1, 1))})
 	return n
 }
+
+// The source has been one of two replicas, so each write has waited for its disk.
+func TestACopyInBulkYieldsToTheSyncsThatCallsWaitFor(t *testing.T) {
+	const mib, usual, beat = 1 << 20, ms, 4 * ms
+	for _, c := range []struct{ harmless, least, most int64 }{{1 << 40, 1000, 2100}, {400, 250, 550}, {0, 0, 0}} {
+		n := bare()
+		env := &n.env
+		env.Tuning, env.Mono = DefaultTuning(), gateway.MonoOrigin
+		for at := -5 * stamp.Second; at < 10*stamp.Second; at += beat {
+			rate, took := min(env.Repair.Earned.Rate+mib, 1000*mib), usual
+			if at > crowdSpan && rate > c.harmless*mib {
+				took *= 3
+			}
+			n.pacing.syncs.begin(env.Mono, true)
+			n.pacing.syncs.end(env.Mono+took, false)
+			n.tickedAt, env.Mono = env.Mono, env.Mono+beat
+			if n.paceCopies(); at >= 0 {
+				env.Counters.SourcedBytes += uint64(rate * int64(beat) / int64(stamp.Second))
+			}
+		}
+		if got := env.Repair.Earned.Rate / mib; got < c.least || got > c.most {
+			t.Errorf("with a disk that takes %d MiB a second more, it has earned %d", c.harmless, got)
+		}
+	}
+}

@@ -145,7 +145,7 @@ const (
 	// without borrowing. It borrows the rest of that room, up to lentIndexShare.
 	indexBudgets, lentIndexShare = 4, 20
 	// Blocks of images may take unwrittenShare while they wait for the disk, and maxUnwrittenBytes at most.
-	unwrittenShare, maxUnwrittenBytes = 2, 16 << 20
+	unwrittenShare, maxUnwrittenBytes = 2, 64 << 20
 	// loadRoundBytes is the most that an arena takes from images before memory is measured again.
 	loadRoundBytes = 16 << 20
 	// heapOverhead is because the collector lets garbage grow as large as what is live.
@@ -184,7 +184,11 @@ const (
 	// delaySlack more. It rises e-fold in each earnSpan, and otherwise falls so in each yieldSpan.
 	// See journal/decisions/repair/repair-at-real-sizes.md.
 	delayFactor, delaySlack = 1.25, ms / 4
-	earnSpan, yieldSpan     = 1500 * ms, 500 * ms
+	earnSpan, yieldSpan     = 300 * ms, 100 * ms
+	// Nor may the syncs that calls wait for take over syncFactor times as long, in a mean of about syncSamples.
+	syncFactor, syncSamples = 1.5, 16
+	// A crowd tends to come to a source in the first crowdSpan of a copy, which earns nothing.
+	crowdSpan = stamp.Second
 
 	// The node's share for repair follows the processors that it can count on. It sends
 	// no more than that, and divides as much again among those that may send to it.

@@ -48,6 +48,16 @@ func (s *copySource) dropHeldCopies() {
 	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.source == s })
 }
 
+// CopiersQueueing returns the longest that work waits at the nodes whose copies in bulk are under way here.
+func (q *copyQueue) CopiersQueueing() (most stamp.Time) {
+	for i := range q.held {
+		if m := &q.held[i].request; m.Bulk {
+			most = max(most, m.Queueing)
+		}
+	}
+	return most
+}
+
 // due reports whether the next step may go, or can wait no longer.
 func (h *heldCopy) due() bool {
 	env := h.source.env
@@ -58,7 +68,11 @@ func (h *heldCopy) due() bool {
 		return true
 	}
 	paced := !h.request.Backlog && !env.Repair.Copies.ready(env.Mono)
-	return !paced && env.hasShare(h.from) && env.roomForRepair(h.from, h.since) != 0
+	return (env.hasEarned(&h.request) || !paced && env.hasShare(h.from)) && env.roomForRepair(h.from, h.since) != 0
+}
+
+func (env *Env) hasEarned(request *wire.Copy) bool {
+	return request.Bulk && env.Repair.Earned.Rate > 0 && env.Repair.Earned.ready(env.Mono)
 }
 
 // send sends one step. If the link is down, the copier starts over when it is back.
@@ -73,6 +87,10 @@ func (h *heldCopy) send() {
 // payForStep charges a step of a copy to the Scheduler. One that stands in for a backlog
 // has the whole share, as that would, since replicas must converge within a second.
 func (s *copySource) payForStep(copier topology.NodeID, request *wire.Copy, cost int64) {
+	if s.env.hasEarned(request) {
+		s.env.Repair.Earned.spend(s.env.Mono, cost)
+		return
+	}
 	s.env.spendShare(copier, cost)
 	if request.Backlog {
 		return

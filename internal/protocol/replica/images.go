@@ -76,6 +76,7 @@ func (s *images) add(d *draft, records []wire.KeyRecord, keys int) {
 func (s *images) finish(d *draft) (named bool) {
 	if d.open() && !d.finishing {
 		d.finishing = true
+		s.env.Arenas[s.arena].Filled()
 		s.env.Images.Add(disk.ImageWrite{Name: d.name, Finish: true})
 	}
 	return !d.open()
@@ -120,6 +121,7 @@ func (s *images) replay(m *wire.Imaged) {
 
 // loaded takes the sum of the blocks that a start has found in an image, and reports whether those were all.
 func (s *images) loaded(name, sum uint64) (whole bool) {
+	s.env.Arenas[s.arena].Filled()
 	m := &s.named[slices.IndexFunc(s.named, func(m wire.Imaged) bool { return m.Name == name })]
 	if m.Sum == sum {
 		return true
@@ -185,6 +187,9 @@ func (s *intake) putScanned(records []wire.KeyRecord, keys int) (lacked []wire.K
 	}
 	roomy := s.env.PutsOff || s.env.Arenas.Bytes()+s.env.Incoming+2*bytes < s.env.ArenaBytes
 	s.versions.leads.addSettled(s.env.Now)
+	if roomy {
+		s.env.Arenas[s.arena].Fill()
+	}
 	for i := range records {
 		r, lacks := &records[i], false
 		if roomy {

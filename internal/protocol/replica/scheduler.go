@@ -17,6 +17,8 @@ import (
 type Scheduler struct {
 	// Share is for all of the node's repair, and Copies is the part that copies may take.
 	Share, Copies Pacer
+	// Earned is what copies in bulk may take beyond those, and beyond what their copiers grant. Its zero Rate is none.
+	Earned Pacer
 	// Intake and Paused are an operator's cap on the copies that the node itself asks for.
 	Intake Pacer
 	Paused bool

@@ -112,3 +112,33 @@ func TestHolesTakeWhatIsLentAndGiveItBack(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesThatWereAskedForInVainGoBack(t *testing.T) {
+	const size = 1024
+	a := New()
+	defer a.Close()
+	owner := a.Register(func(_, _ Ref) {})
+	var refs []Ref
+	for range 12 {
+		for range 10_000 {
+			a.Fill()
+			refs = append(refs, a.Alloc(owner, size))
+			a.Block(refs[len(refs)-1])[size-1] = 1
+		}
+		if ahead := a.Bytes() - a.live; a.pool.inUse > 0 && ahead < a.live/fillingShare-pieceBytes {
+			t.Fatalf("%d bytes are ready, with %d in use", ahead, a.live)
+		}
+		if a.Filled(); a.Bytes()-a.live > 2*hugeBytes {
+			t.Fatalf("%d bytes are resident for %d", a.Bytes(), a.live)
+		}
+	}
+	for _, r := range refs {
+		if a.Block(r)[size-1] != 1 {
+			t.Fatalf("block %x has lost its page", r)
+		}
+		a.Free(r, size)
+	}
+	if a.Compact(math.MaxInt); a.Bytes() != 0 {
+		t.Fatalf("%d bytes are resident", a.Bytes())
+	}
+}
