@@ -25,3 +25,13 @@ func TestAFullNodeNeedsUnderThreeTimesItsLimitOnDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeNodeKeepsMostOfItsStateInImages(t *testing.T) {
+	const gib, earliest, latest = 1 << 30, point(1 - spread), point(1 + spread)
+	if !latest.slowsAStart(48*gib, 8*gib, 96*gib) || !latest.slowsAStart(8*gib, 0, 8*gib) {
+		t.Error("a start would replay half of the state, or all that was loaded")
+	}
+	if earliest.slowsAStart(gib/2, 0, gib/4) || earliest.slowsAStart(5*gib, 4*gib, 4*gib) {
+		t.Error("a small node compacts early, or one whose checkpoint needs the segments does so again and again")
+	}
+}
