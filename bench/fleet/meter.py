@@ -57,7 +57,7 @@ def sample(kinds):
             totals["disk_bytes", pid] = int(written)
         for thread in glob.glob(f"/proc/{pid}/task/*/schedstat"):
             if fields := read(thread).split():
-                totals["ready", thread], totals["switches", thread] = int(fields[1]) / 1e9, int(fields[2])
+                totals[kind + "_ready", thread], totals[kind + "_switches", thread] = int(fields[1]) / 1e9, int(fields[2])
     return totals
 
 

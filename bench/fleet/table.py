@@ -73,7 +73,8 @@ def print_shares(hosts):
     shares["network and the rest"] = whole - sum(shares.values())
     print("  cores, up to the 90%:", ", ".join(f"{name} {share / whole:.0%}" for name, share in shares.items()))
     rates = {name: total / use["seconds"] for name, total in use.items()}
-    print(f"  a host: {rates.get('ready', 0):.1f} threads ready with no core; a second:",
+    print("  a host's threads that are ready and have no core:", ", ".join(f"{name[:-6]} {rate:.2f}" for name, rate in rates.items() if name.endswith("_ready")))
+    print("  a host, each second:",
           ", ".join(f"{rate / 1e6:.1f} MB {name[:-6]}" for name, rate in rates.items() if name.endswith("_bytes") and rate > 1e5) + ",",
           ", ".join(f"{rate:,.0f} {name}" for name, rate in rates.items() if name.endswith(("_packets", "switches")) and rate > 10))
 
