@@ -240,3 +240,28 @@ func TestImagesOfASlowDiskHoldACopyBack(t *testing.T) {
 		m.disk.slowTill = 0
 	})
 }
+
+// Only the image has values of that dictionary, and the checkpoint drops the journal that had it.
+func TestImagesBringTheirDictionaries(t *testing.T) {
+	direct(t, Chaos, []int{3}, func(p *plan) { withImages(p); p.packs, p.tuning.InlineBytes = true, 0 }, func(w *world) {
+		m, s := w.machines[0], newSession()
+		for range writesPerForm {
+			for key := range w.keys {
+				s = w.set(m, key, s)
+			}
+		}
+		w.runFor(second)
+		m.imageAll()
+		m.stop(ms)
+		m.start()
+		if len(slices.Collect(m.packer.Dictionaries())) == 0 {
+			w.failf("%v has started with no dictionary", m)
+		}
+		w.awaitReady()
+		for key := range w.keys {
+			if c := w.get(m, key, s); c.op.Err != nil {
+				w.failf("refused: %v: %v", c, c.op.Err)
+			}
+		}
+	})
+}

@@ -77,24 +77,21 @@ func (n *Node) LoadImages(open func(name uint64) ImageReader) (damage []Damage, 
 func (n *Node) loadRound(loaders []imageLoader, bytes int) {
 	n.env.PutsOff = n.hasAmpleRoom(bytes * len(loaders))
 	var all sync.WaitGroup
-	var inTurn []*imageLoader
+	ended := make([]bool, len(loaders))
 	for i := range loaders {
 		if l := &loaders[i]; len(l.left) > 0 && l.left[0].replica.LoadsApart() {
-			all.Go(func() { l.load(bytes) })
-		} else if len(l.left) > 0 {
-			inTurn = append(inTurn, l)
+			all.Go(func() { ended[i] = l.load(bytes, true) })
 		}
 	}
 	all.Wait()
 	n.env.PutsOff = false
-	for _, l := range inTurn {
-		l.load(bytes)
+	for i := range loaders {
+		l := &loaders[i]
+		if len(l.left) > 0 && !ended[i] {
+			l.load(bytes, false)
+		}
 		n.reclaimInReplay(l.took)
 		l.took = 0
-	}
-	for i := range loaders {
-		n.reclaimInReplay(loaders[i].took)
-		loaders[i].took = 0
 	}
 }
 
@@ -104,6 +101,8 @@ type imageLoader struct {
 	left []imageOf
 	// blocks is nil, or reads the first of left.
 	blocks ImageReader
+	// next, unless nil, has been read and not loaded.
+	next   []byte
 	frames wire.Reader
 	// took is the bytes of this round.
 	took   int
@@ -116,18 +115,27 @@ type imageOf struct {
 	name    uint64
 }
 
-// load takes at least one block, and stays within one image.
-func (l *imageLoader) load(bytes int) {
+// load takes at least one block, and stays within one image. Apart from the other loaders it stops short
+// of a dictionary, and reports false, so that a node learns those in the same order every time.
+func (l *imageLoader) load(bytes int, apart bool) (ended bool) {
 	s, name := l.left[0].replica, l.left[0].name
 	if l.blocks == nil {
 		l.blocks = l.open(name)
 	}
-	for block := l.blocks.Next(); block != nil; block = l.blocks.Next() {
+	block := l.next
+	if l.next = nil; block == nil {
+		block = l.blocks.Next()
+	}
+	for ; block != nil; block = l.blocks.Next() {
+		if apart && wire.BeginsWithDictionary(block) {
+			l.next = block
+			return false
+		}
 		if l.err = l.loadBlock(s, block); l.err != nil {
 			break
 		}
 		if l.took += len(block); l.took >= bytes {
-			return
+			return true
 		}
 	}
 	sum, err := l.blocks.Close()
@@ -136,6 +144,7 @@ func (l *imageLoader) load(bytes int) {
 	} else if !s.Loaded(name, sum) {
 		l.damage = append(l.damage, Damage{s.Shard(), name})
 	}
+	return true
 }
 
 func (l *imageLoader) loadBlock(s *replica.Replica, frames []byte) error {

@@ -59,3 +59,8 @@ func (w *Writer) Swap(spare []byte) (batch []byte) {
 	batch, w.c.buf = w.c.buf, spare[:0]
 	return batch
 }
+
+// BeginsWithDictionary reports whether a batch does. A block of an image has one nowhere else.
+func BeginsWithDictionary(batch []byte) bool {
+	return len(batch) > 0 && kind(batch[0]) == kindDictionary
+}
