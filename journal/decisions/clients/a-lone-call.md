@@ -1,0 +1,42 @@
+# A lone call wakes fewer threads
+
+- About: what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved
+- State: open
+
+## The problem
+
+Most services make one call at a time. The aim was to halve that call's cost, and the client's CPU for an operation under load. **Both were missed.**
+
+## One call
+
+`go run ./internal/lab/bench/cmd/lone` times calls to a three-node cluster on loopback, beside the same `WP.GET` on a bare socket. Two things were changed:
+
+- A caller that is alone writes its own command, if the server owes nothing and the command is under 4 KiB, so that the write cannot block. It used to wake the connection's writer.
+- A call sets the watcher's timer, where it woke the watcher to do so. The watcher then idles as soon as nothing is owed. That is one wake-up for three.
+
+These are µs of the caller's process for a call, in three runs in turn on a quiet virtual machine. The two changes were not timed apart there.
+
+| | before | after | a bare socket |
+| --- | --- | --- | --- |
+| `Get`, 5 ms apart | 349, 394, 353 | 306, 273, 306 | 192 to 220 |
+| `Set`, 5 ms apart | 348, 423, 407 | 302, 296, 344 | |
+| times that a thread slept, for that `Get` | 12.4 to 12.7 | 10.3 to 10.5 | 6.6 to 7.6 |
+| `Get`, back to back | 94, 110, 107 | 96, 101, 110 | 72 to 85 |
+| its median time | 143, 148, 161 | 141, 148, 160 | 140 to 165 |
+
+The figures for 5 ms include the sleep between calls. A spaced call's cost above the socket's fell by a third. A half of the whole is below the floor: waking an idle virtual core is most of it.
+
+What is left is the hand-over from the reader to the caller, and the watcher's one look. A caller could read its own reply too. But a deadline, a cancelled context or a second copy's answer must then interrupt that read, and somebody must watch the idle socket. That was not built.
+
+## Under load
+
+A generator with ten clients made 73,000 operations a second against the bare cluster, on four shared cores. Two builds ran at once, twice.
+
+| | µs an operation |
+| --- | --- |
+| a58caa59 | 7.8, 8.3 |
+| `GetEach` sends one `WP.EACH` | 6.9, 7.4 |
+
+On sixty machines it went from 9.2 to 8.0, on different sets. Of that profile, the scheduler has 18%, writing to sockets 12%, reading from them 6%, matching and copying replies 13%, the callers' side of the client 19%, and the benchmark's own work most of the rest. No function has 4%, and the busiest lines are first touches of memory, as [before](../checking/client-and-generator-cpu.md).
+
+We also meant to make a client that is short of CPU send fewer retries, hedges and `PING`s. They were [not the cause](../speed/arrivals-wait-in-line.md) of its collapse. On sixty machines at the peak, hedges and retries together were 0.1 to 0.4% of commands, so none of those rules was changed.
