@@ -1,11 +1,14 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // held is a run of pipelined plain reads, writes or decisions that has not started yet.
@@ -102,10 +105,14 @@ func (c *plainSession) countRun() {
 // runReads answers a run of GETs from one snapshot if it can, which is among the
 // outcomes that reading in turn could have had.
 func (c *plainSession) runReads(keys [][]byte) {
-	r, err := c.read(keys, 0)
+	distinct, places := withoutRepeats(keys)
+	r, err := c.read(distinct, 0)
+	if err == nil && places != nil {
+		r.Keys, r.Results = append(r.Keys[:0], keys...), spread(r.Results, places)
+	}
 	switch {
 	case err != nil && len(keys) > 1 && errors.Is(err, gateway.ErrTryAgain):
-		c.runReadsAround(keys, r.Unanswered(), err)
+		c.runReadsAround(keys, spread(r.Unanswered(), places), err)
 		return
 	case err != nil && len(keys) > 1 && strings.HasPrefix(err.Error(), "ERR "): // one key may be to blame
 		for key := range slices.Chunk(keys, 1) {
@@ -123,6 +130,40 @@ func (c *plainSession) runReads(keys [][]byte) {
 	for i := 0; err != nil && i < len(keys); i++ {
 		c.fail(err.Error())
 	}
+}
+
+// withoutRepeats returns the distinct keys of a long run, and each key's place among them. So a hot key costs
+// its replica once. The places are nil if nothing is left out, as in a short run, whose keys share asks anyway.
+func withoutRepeats(keys [][]byte) (distinct [][]byte, places []int) {
+	if len(keys) <= usual.MaxKeys {
+		return keys, nil
+	}
+	distinct, places = make([][]byte, 0, len(keys)), make([]int, len(keys))
+	var met [256]uint16 // one more than the place of the last key with some bits of hash
+	for i, key := range keys {
+		last := &met[keyspace.Hash(key)%uint64(len(met))]
+		if *last == 0 || !bytes.Equal(distinct[*last-1], key) {
+			distinct = append(distinct, key)
+			*last = uint16(len(distinct))
+		}
+		places[i] = int(*last - 1)
+	}
+	if len(distinct) > len(keys)*3/4 { // too little to repay a copy of the results
+		return keys, nil
+	}
+	return distinct, places
+}
+
+// spread undoes that.
+func spread[T any](distinct []T, places []int) []T {
+	if places == nil {
+		return distinct
+	}
+	all := make([]T, len(places))
+	for i, place := range places {
+		all[i] = distinct[place]
+	}
+	return all
 }
 
 // runReadsAround refuses the GETs whose shards gave no answer, and runs the others.

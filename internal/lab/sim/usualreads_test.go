@@ -86,7 +86,7 @@ func crowdOf(n int, op gateway.Op) []gateway.Op { return slices.Repeat([]gateway
 func TestUsualReadsOfAHotKeyCostFewAsksHoweverSlowItsReplicas(t *testing.T) {
 	for name, op := range map[string]gateway.Op{
 		"WP.GET": {}, "GET": {Plain: true}, "WP.MGET": {Keys: [][]byte{seat, []byte("other")}}, "WP.EACH": {Each: true, Keys: [][]byte{seat, []byte("other")}},
-		"WP.LOAD": {ReadsThrough: true, Load: &wire.LoadOptions{Loader: 7}},
+		"MGET": {Plain: true, Keys: [][]byte{seat, []byte("other")}}, "WP.LOAD": {ReadsThrough: true, Load: &wire.LoadOptions{Loader: 7}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{4}, asItIs, func(w *world) {

@@ -104,6 +104,14 @@ func (o *entryOwner) SpellOut(c *usual.Call) {
 			g.counts.Forwarded++
 		}
 	}
+	if op.open == 0 {
+		g.ready = append(g.ready, op.partID(0))
+	}
+}
+
+func (o *entryOwner) Awaits(number uint64) bool {
+	_, waits := o.spelled[number]
+	return waits
 }
 
 func (o *entryOwner) Late(from *usual.Lane, m *wire.Reply) {

@@ -71,7 +71,7 @@ func (op *Op) describeCall() bool {
 		return false
 	case op.Plain:
 		c.Manner = usual.Fresh
-		return !several && !op.ReadsThrough && op.Load == nil && !op.OwnReplica && op.Exact == nil && !op.announces
+		return !op.ReadsThrough && op.Load == nil && !op.OwnReplica && op.Exact == nil && !op.announces
 	case several && !op.Each:
 		c.Manner = usual.Snapshot
 	}

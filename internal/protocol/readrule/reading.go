@@ -89,11 +89,15 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 	if !st.Watermark.Covers(&rd.Need) {
 		return Wait
 	}
+	reply := rd.Begin(req.ID, wire.OK)
 	if req.Verb >= wire.Fresh && !req.Exact {
 		rd.View.At[st.Home] = stamp.Never
 		rd.View.Fresh, rd.View.Region = true, st.Home
 	}
-	reply := rd.Begin(req.ID, wire.OK)
+	if req.Verb == wire.Fresh && !st.Gap.Open() {
+		reply.Until = st.Watermark
+		reply.Until.Limit(&rd.View.At)
+	}
 	if req.Verb == wire.Snapshot {
 		reply.Until = st.Watermark
 		if st.Gap.Open() {

@@ -35,6 +35,8 @@ type Call struct {
 	// view is that of a snapshot.
 	view   view
 	Places [MaxKeys]Place
+	// until is the greatest past that all the answers to a Fresh call reflect.
+	until stamp.Vector
 }
 
 // Place is where a key is asked for.
@@ -65,8 +67,11 @@ type Gateway interface {
 	// End says that a call has all its values, and its new token.
 	End(c *Call)
 	// SpellOut hands over a call whose Open keys have been asked for, but for its Rides. Late then takes the replies.
+	// If none is Open, the answers are not of one snapshot.
 	SpellOut(c *Call)
 	Late(from *Lane, m *wire.Reply)
+	// Awaits reports whether a call that was spelled out has yet to end.
+	Awaits(number uint64) bool
 	// Hedge returns the next lane for a crowd that is overdue, or nil. The riders of a hopeless one may do better alone.
 	Hedge(crowd *Crowd) (next *Lane, hopeless bool)
 }
@@ -137,6 +142,11 @@ func (e *Entry) Begin(c *Call) {
 		foldKeys(t, c.Keys)
 		s.viewOfAll(t, &c.view)
 	}
+	if c.Manner&Fresh != 0 {
+		for r := range c.until {
+			c.until[r] = stamp.Never
+		}
+	}
 	for i, key := range c.Keys {
 		l, hash := c.Places[i].Lane, keyspace.Hash(key)
 		if c.Manner&Snapshot == 0 {
@@ -182,12 +192,26 @@ func (e *Entry) show(c *Call, key int, m *wire.Reply) {
 	c.Past.Merge(&m.Past)
 	c.Now, c.Open = max(c.Now, m.Now), c.Open&^(1<<key)
 	e.gateway.Show(c, key, m)
-	if c.Open == 0 {
+	switch agree := c.Manner&Fresh == 0 || c.stillAgrees(m); {
+	case c.Open != 0:
+	case !agree:
+		e.spellOut(c)
+	default:
 		foldKeys(c.Token, c.Keys)
 		c.Token.Saw(&c.Past, c.Now)
 		e.leave(c)
 		e.gateway.End(c)
 	}
+}
+
+// stillAgrees takes an answer to a Fresh call, and reports whether those so far are of one snapshot. They are
+// if each reflects the pasts of all, as it does unless some key has just been written or has expired.
+func (c *Call) stillAgrees(m *wire.Reply) bool {
+	c.until.Limit(&m.Until)
+	for r := 0; r < len(c.until) && m.Values[0].Expires != 0; r++ {
+		c.until[r] = min(c.until[r], m.Values[0].Expires-1)
+	}
+	return len(c.Keys) == 1 || c.until.Covers(&c.Past)
 }
 
 func (e *Entry) spellOut(c *Call) {

@@ -155,7 +155,7 @@ type Manner uint8
 
 // Without Snapshot or Fresh, each key is asked for by a wire.Read.
 const (
-	// Snapshot and Fresh are those verbs.
+	// Snapshot and Fresh are those verbs. The values of either are of one snapshot.
 	Snapshot Manner = 1 << iota
 	Fresh
 	// ReadsThrough and OnlyRows are as in wire.ReadArgs.
@@ -234,6 +234,7 @@ func cutAsk(items []byte) (_ rawAsk, rest []byte, ok bool) {
 	return items[:end:end], items[end:], true
 }
 
+func (a rawAsk) id() uint32            { return le.Uint32(a) }
 func (a rawAsk) shard() keyspace.Shard { return keyspace.Shard(le.Uint16(a[4:])) }
 func (a rawAsk) key() []byte           { return a[askHeadBytes+int(a[6]):] }
 

@@ -62,6 +62,9 @@ func (e *Entry) list(l *Lane) {
 
 // send sends the lane's frame. One that could not wait takes the place of the oldest in the window.
 func (e *Entry) send(l *Lane) {
+	if e.summary.Env.Now-l.header.base > e.summary.Env.Tuning.Heartbeat {
+		e.dropEnded(l)
+	}
 	for _, crowd := range l.crowds {
 		crowd.ask()
 	}
@@ -74,6 +77,19 @@ func (e *Entry) send(l *Lane) {
 		e.gateway.SendAsks(l, l.frame)
 	}
 	l.frame = l.frame[:0]
+}
+
+// dropEnded takes out of a frame that has been held back the asks that nobody waits for any more.
+func (e *Entry) dropEnded(l *Lane) {
+	kept := l.frame[:l.itemsAt]
+	for items := l.frame[l.itemsAt:]; len(items) > 0; {
+		var a rawAsk
+		a, items, _ = cutAsk(items) // they are this node's own
+		if number, _ := CallOf(l.header.requestID(a.id())); e.call(number) != nil || e.gateway.Awaits(number) {
+			kept = append(kept, a...)
+		}
+	}
+	l.frame = kept
 }
 
 // pass says that the lane's node has come as far as a call. It takes its frames in order, so none

@@ -13,6 +13,9 @@
 //     memory overlap. It answers each item by readrule.Read, with one readrule.Standing for each replica.
 //  5. The Entry raises the token by the answers, and ends the Call with the last.
 //
+// A plain read must see all that the region has acknowledged. So its items always go to their
+// replicas, which first hear from a peer.
+//
 // # Invariants
 //
 // This package decides nothing about what a read may show. That is package readrule's alone.

@@ -15,6 +15,8 @@ var readMutants = []mutant{
 	{"snapshotAtFloor", summary, "v.cut.Raise(s.Home, t.Cut[s.Home])", ""},
 	{"snapshotAsEach", "protocol/gateway/usual.go", "c.Manner = usual.Snapshot", ""},
 	{"plainAsRead", "protocol/gateway/usual.go", "c.Manner = usual.Fresh", ""},
+	{"freshAlwaysAgrees", entry, "len(c.Keys) == 1 || c.until.Covers(&c.Past)", "true"},
+	{"freshSpelledAgrees", "protocol/gateway/get.go", " || c.request.Verb == wire.Fresh && len(c.Keys) > 1", ""},
 	{"pastDropped", entry, "c.Past.Merge(&m.Past)", ""},
 	{"pastLeftOut", "protocol/usual/frame.go", "known.Covers(&m.Past)", "known.Max() >= m.Past.Max()"},
 	{"marksIgnored", "protocol/usual/frame.go", " && len(m.Marks) == 0", ""},
