@@ -128,6 +128,8 @@ type batch struct {
 	turn int
 	// takesStale leaves STALE in the calls that got it, and does not fail.
 	takesStale bool
+	// counted are the counts that its reads are in; see hot.go.
+	counted []*atomic.Int32
 
 	pending atomic.Int32
 	done    chan struct{}
@@ -154,6 +156,7 @@ func (b *batch) add(lane lane, route *route, values int) *call {
 }
 
 func (b *batch) release() {
+	b.uncountReads()
 	if b.shared.Load() || len(b.calls) > maxPooledCalls {
 		return
 	}
@@ -166,7 +169,7 @@ func (b *batch) release() {
 		*c = call{text: c.text[:0], reply: reply{head: c.head[:0], rest: c.rest[:0]}}
 	}
 	pool := &b.client.batches
-	*b = batch{calls: b.calls[:0], done: b.done}
+	*b = batch{calls: b.calls[:0], counted: b.counted, done: b.done}
 	pool.Put(b)
 }
 

@@ -143,6 +143,35 @@ func TestGetOrLoad(t *testing.T) {
 	})
 }
 
+func TestDirectRoutingSendsAHotKeysReadsToTheNearestServer(t *testing.T) {
+	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		nearest := func(callers int, key func(int) string) (n int) {
+			f.with(func() { f.log = nil })
+			var wg sync.WaitGroup
+			for i := range callers {
+				wg.Go(func() {
+					if _, _, err := c.Get(client.WithSession(ctx, client.NewSession()), key(i)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			wg.Wait()
+			return len(slices.DeleteFunc(f.received("WP.GET"), func(r request) bool { return r.addr != "n0:1" }))
+		}
+		// The tag's slot is among those that n0 does not hold.
+		hot, spread := func(int) string { return "{a}" }, func(i int) string { return fmt.Sprint("{a}", i) }
+		nearest(1, hot)
+		f.with(func() {
+			for _, addr := range []string{"n0:1", "n3:1", "n4:1", "n5:1"} {
+				f.lag[addr] = 500 * time.Microsecond
+			}
+		})
+		if got := [...]int{nearest(100, spread), nearest(100, hot), nearest(1, hot)}; got != [...]int{0, 84, 0} {
+			t.Errorf("the nearest server got %v of the reads: of many keys, of one, and of one alone", got)
+		}
+	})
+}
+
 func TestDirectRoutingKeepsToOneReplicaOfEachGroup(t *testing.T) {
 	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		// The slots of "b" and "c" are in the lower half, "a" and "d" in the upper.

@@ -378,7 +378,7 @@ func (c *Client) quickRead(ctx context.Context, keys []string) ([][]byte, error)
 	if len(keys) == 1 {
 		b.addRead("WP.ROWS", keys[0], 1)
 	} else if len(keys) > 1 {
-		b.addReads("WP.ROWS", b.routes.ofMost(keys), keys, len(keys))
+		b.addReads("WP.ROWS", b.routeOfRead(keys...), keys, len(keys))
 	}
 	return b.values(ctx, len(keys))
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,7 +38,7 @@ func crowd(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client, s
 			for time.Now().Before(end) {
 				time.Sleep(time.Duration(random.Int64N(int64(2 * slowReply))))
 				began := time.Now()
-				if err := get(ctx, c, []string{"a", "b"}[i%2])(); err != nil {
+				if err := get(ctx, c, fmt.Sprint([]string{"{a}", "{b}"}[i%2], i))(); err != nil {
 					t.Error(err)
 					return
 				}

@@ -28,7 +28,7 @@ func (c *Client) joinViews(ctx context.Context, keys []string, began instant) (v
 			groups = append(groups, route)
 		}
 	}
-	if len(groups) < 2 {
+	if len(groups) < 2 || slices.ContainsFunc(keys, b.countRead) {
 		return nil, false, nil
 	}
 	own := make([]string, 0, 16)
