@@ -34,7 +34,7 @@ func (w *world) missAt(read *call, miss *mvcc.Miss) oracle.Moment {
 
 // uncovered returns the fills that are not logged yet, or have a copy beyond a miss's cut.
 func (w *world) uncovered(read *call, miss *mvcc.Miss) (fills oracle.Set) {
-	cut := read.op.Token.Past()
+	cut := read.op.Token.Cut // a recent write of another key does not raise it
 	for r := range cut {
 		cut[r] = max(cut[r], miss.Through)
 	}
