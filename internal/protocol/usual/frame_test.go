@@ -71,7 +71,7 @@ func FuzzAFrameGivesOnlySoundTimes(f *testing.F) {
 			case *wire.Request:
 				times = append(append(m.Cut[:], m.Read.TokenCut[:]...), m.Now, m.Era, m.Restart, m.Read.Own.Before)
 			case *wire.Reply:
-				times = append(m.Past[:], m.Now, m.Restart, m.Values[0].Expires)
+				times = append(append(times, m.Past[:]...), m.Now, m.Restart, m.Values[0].Expires)
 			}
 			for _, at := range times {
 				if at < 0 || at > stamp.Never {
