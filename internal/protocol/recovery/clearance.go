@@ -1,11 +1,12 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"slices"
 )
 
 // Clearance is a Gate in brief, with no pointers. It passes no read that the Gate would
