@@ -31,3 +31,17 @@ All of these were judged on paper.
 | Hold each shard's time back until its writes have come | Readers would wait for another session's writes, and for a timeout if its node died. |
 | Stamp a run as one across the shards of a replica set | It helps only a cluster of three nodes, and repair, copies and flow control would each have to keep the run whole. |
 | Put the values in the marks, and release them with one entry for each shard | This is still the way to halve the cost. It changes a key's stored history. |
+
+## One round fewer
+
+A plain atomic write waited for its values to be applied, so that listings and counts would show it. Those have long [followed commit records](../bugs/writes/listings-and-atomic-writes.md), so it is now answered at its commit, after three rounds.
+
+Thousands a second on one connection, by `bench/compare.sh --keys 100000 pipelines`, with the servers on three cores. The three turns were on a machine whose host took a varying share, as Valkey's spread shows.
+
+| | four rounds, 6448a31a | three, 09cf2147 | Valkey, in all six turns |
+| --- | --- | --- | --- |
+| `SET`, 16 deep | 9.9; 12.2; 8.8 | 13.7; 12.5; 15.5 | 9.8 to 37.5 |
+| `SET`, 128 deep | 35.8; 39.9; 23.4 | 37.2; 42.1; 41.1 | 49.9 to 105.9 |
+| `DEL`, 128 deep | 36.5; 26.6; 42.0 | 26.2; 40.3; 40.3 | 117 to 196 |
+
+Only the first row's ranges lie apart. In the calmest turn the three were 0.41, 0.39 and 0.21 of Valkey's, so **the aim is missed** by as much as before.

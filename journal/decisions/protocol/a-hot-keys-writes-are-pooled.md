@@ -19,7 +19,7 @@ Every replica of a key applies every region's writes of it, so a hot key's rate 
 
 ## The rule
 
-Once eight writes of a key have each come before the last had committed, the coordinator pools the next ones. It logs the pool's highest version at each flush, but at most once a millisecond. Every writer is acknowledged with that entry, under the usual rule for the third replica or the disk. A pool ends after a tick with under two writers.
+Once eight writes of a key have each come before the last had committed, the coordinator pools the next ones. It logs the pool's highest version at each flush, but at most 2,000 times a second, taken over 8 ms. Every writer is acknowledged with that entry, under the usual rule for the third replica or the disk. A pool ends after a tick with under two writers.
 
 Only a plain value of up to 16 KiB is pooled, from a node of the same region, with a past within the floor. A delete, a fill, a revision and a message's write all mean more than their version.
 
@@ -48,9 +48,12 @@ Three regions of six nodes on five quiet cores, with the hot key's three replica
 
 The p99 is of 696 bookings, and is set by those that change region. The aim was 1.5 times the control's, which one turn missed.
 
+With a drain at each flush, and at most one a millisecond, six more turns gave 1.2, **2.1** and 1.0 at 6448a31a, and 1.1, 0.6 and 1.3 at 09cf2147. The host took up to 13% of the cores in those. All hot writes were done, and no booking was aborted. The present rate of drains was not run on quiet cores.
+
 The prototype alone, on a58caa59 and shared cores, gave 2.6, 1.8, 1.2 and 1.3 times, against 2.9, 5.4 and 5.2 without it. On 600 nodes, in one run together with shared hot reads, it did 2.38 million of 2.5, aborted nothing, and lagged by 0.7 s. It cost the ordinary workload nothing that four turns could show.
 
 ## What went wrong on the way
 
-- **Draining only at the tick slowed pipelines.** Replies leave in order, so a batch with one pooled write waited for the next 4 ms. Eight connections of 64 writes with Zipf keys did 126,000 a second in each of three turns, which is 512 in 4 ms, where a58caa59 did 137,000 to 154,000. Hence the flush. On a busy machine flushes are rounds, so its pools are as large as before.
+- **Draining only at the tick slowed pipelines.** Replies leave in order, so a batch with one pooled write waited for the next 4 ms. Eight connections of 64 writes with Zipf keys did 126,000 a second in each of three turns, which is 512 in 4 ms, where a58caa59 did 137,000 to 154,000. Hence the flush, after which they did 127,000 to 199,000. On a busy machine flushes are rounds, so its pools are as large as before.
+- **A least gap of 1 ms between drains kept one connection at 16,500 a second,** which is 64 in 4 ms. Once a batch had waited for a tick, the next always came within the gap. A pool may now make up for the last 8 ms. On shared cores that took one connection from 19,400 and 25,500 to 52,100 and 49,500.
 - **Random schedules missed a loser whose token lacks the winner's dependencies,** in 2,000 tries. It needs three regions, and a dependency that is slower than the write. A story now has that, and `mutants writes` lays seven flaws over the pool.

@@ -13,7 +13,7 @@ A forwarded `WP.SET` became a command, a part and a request of 664 bytes. Each t
 The short path only ever succeeds. Whatever might wait, be hedged or be refused is **spelt out**, into what the long path would have had by then. So no rule is written twice.
 
 - **The entry node** takes a set or a delete whose token the reads' summary admits. It sends a `UsualWrite`, and keeps a row of 56 bytes for ticks to look at. Any reply but an `Ack`, a broken link, or a late replica spells the write out in flight. Its request keeps its ID, so the first copy's answer still counts, and no refusal says that nothing was written while that copy is out.
-- **The coordinator** reads a few fields that promises rest on. It looks at its neighbours' room at most once a millisecond, since that is old news anyway.
+- **The coordinator** reads a few fields that promises rest on. It looks at its neighbours' room at most once a millisecond, since that is old news anyway. It looks the key up only for a delete, or if the store has had a fill or a result with as late a version.
 
 ## Options
 
@@ -38,7 +38,7 @@ Six nodes with a quiet core each, and 32 connections of 64 `WP.SET`s to one of t
 
 In three regions of six nodes under the booking workload, 99.8% of writes began on the short path, and 0.4% of those left it. In a preload that overloaded those nodes, 30% left it.
 
-On sixty machines at 1f254f3d, this half of a write was about 5% of the nodes' time: 2.2% at the coordinator, 1.0% to begin, 0.8% to parse, 0.5% for the `Ack` and 0.5% in ticks. Most of the last went to spelling out writes that had used half of their time and were never hedged. They now stay until two ticks before their deadline.
+On sixty machines at 1f254f3d, this half of a write was about 5% of the nodes' time: 2.2% at the coordinator, 1.0% to begin, 0.8% to parse, 0.5% for the `Ack` and 0.5% in ticks. Most of the last went to spelling out writes that had used half of their time and were never hedged. They now stay until two ticks before their deadline. The coordinator had 2.1% at a58caa59, so **its short path had gained next to nothing**: half of its time was one cold lookup. That lookup has since gone. Neither change has been measured there.
 
 **The goal of 180 functions is missed.** By coverage, on six nodes with pipelined writes:
 
