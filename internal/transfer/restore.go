@@ -106,7 +106,7 @@ func (c *restoreCheck) checkCopied(ctx context.Context, r *region, keys []string
 func (c *restoreCheck) hearHomes(ctx context.Context, r *region, keys []string) error {
 	var reads [][]string
 	for _, key := range keys {
-		if table := c.cluster.Scopes; !table.Frees([]byte(key), c.cluster) && table.HomeOf([]byte(key), c.cluster).Region != r.opts.Number {
+		if table := c.cluster.Scopes; table.IsHomed([]byte(key), c.cluster) && table.HomeOf([]byte(key), c.cluster).Region != r.opts.Number {
 			reads = append(reads, []string{"WP.DO", key, r.session(), "ID", "*", "EXISTS"})
 		}
 	}

@@ -26,7 +26,7 @@ func TestACountIncludesTheWritesThatWaitOnDisk(t *testing.T) {
 // The deletes cross the holds, which the home writes again after the healing.
 func TestListingsAndCountsHaveTheHoldsThatDeletesCrossed(t *testing.T) {
 	const holds = 200
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(second)
 		mend := w.isolateRegion(1)

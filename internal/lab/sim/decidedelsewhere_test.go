@@ -15,7 +15,7 @@ func plainDecision(words ...string) gateway.Op {
 }
 
 func TestEveryNodeShowsAPlainDecisionThatItsRegionHasAnswered(t *testing.T) {
-	direct(t, Chaos, []int{3, 4}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 4}, homed(asItIs), func(w *world) {
 		for count := 1; count <= 200; count++ {
 			caller, reader := pick(w.dice, w.regions[1]...), pick(w.dice, w.regions[1]...)
 			w.expectReply(caller, pick(w.dice, plainDecision("INCR"), w.seatDecision("INCR")), fmt.Sprint(count))
@@ -33,7 +33,7 @@ func TestDecisionsFromAfarSeeAnAtomicWriteThatTheirHomeHasAcknowledged(t *testin
 		"with an ID": func(w *world) gateway.Op { return w.seatDecision("DECR") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{4, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 110*ms, 110*ms }, func(w *world) {
+			direct(t, Chaos, []int{4, 3}, homed(func(p *plan) { p.wan[0][1], p.wan[1][0] = 110*ms, 110*ms }), func(w *world) {
 				writer, far := w.outsider(), w.regions[1][0]
 				w.runFor(second)
 				w.expectReply(far, w.seatDecision("GET"), "")
@@ -75,7 +75,7 @@ func (w *world) expectConflict(m *machine, read *gateway.Op) {
 }
 
 func TestAWatchFailsIfAValueCameAndWentBeforeItArrived(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
 		home, worker := w.regions[0][0], w.regions[1][0]
 		w.part(w.regions[0], w.regions[1], 200*ms)
 		w.expectReply(home, w.seatDecision("RPUSH", "job"), "1")

@@ -180,7 +180,7 @@ func TestDecisionsSeeWhatTheirHomeHasAcknowledged(t *testing.T) {
 }
 
 func TestDecisionsSeeThePlainWriteAheadOfThem(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
 		far := w.regions[1][0]
 		set := w.insist(far, plainly(w.seatOp(gateway.Set, []byte("10"))))
 		w.part(w.regions[0], w.regions[1], 1) // which loses what is on its way
@@ -205,7 +205,7 @@ func TestDecisionsThatChangeNothingBeatNoWrite(t *testing.T) {
 }
 
 func TestDecisionsLoseToAWriteThatTheyMissedHoweverOldItsID(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, graceOf(2*second), func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(graceOf(2*second)), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		w.insist(home, w.seatOp(gateway.Set, []byte("5")))
 		w.runFor(10 * ms)
@@ -219,7 +219,7 @@ func TestDecisionsLoseToAWriteThatTheyMissedHoweverOldItsID(t *testing.T) {
 }
 
 func TestDecisionsThatTimedOutInACutUndoNoLaterWrite(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		far := w.regions[1][0]
 		w.expectReply(far, w.seatDecision("GET"), "")
 		w.part(w.regions[0], w.regions[1], 400*ms)
@@ -240,7 +240,7 @@ func (w *world) across(calls func(home, far *machine)) {
 }
 
 func TestDecisionsOutlastAMessageThatCrossesThem(t *testing.T) {
-	forBlindWrites(t, []int{3, 3}, asItIs, func(w *world, write gateway.Op) {
+	forBlindWrites(t, []int{3, 3}, crossing(asItIs), func(w *world, write gateway.Op) {
 		w.across(func(home, far *machine) {
 			message := w.stampAt(home)
 			w.expectReply(home, sentAfter(w.seatDecision("SET", "held", "NX"), message), "OK")
@@ -254,7 +254,7 @@ func TestDecisionsOutlastAMessageThatCrossesThem(t *testing.T) {
 }
 
 func TestDecisionsAreMendedWithNoFurtherCall(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.across(func(home, far *machine) {
 			message := w.stampAt(far)
 			w.insist(far, asStep(blindWrites["a delete"], message, 0))
@@ -268,7 +268,7 @@ func TestDecisionsAreMendedWithNoFurtherCall(t *testing.T) {
 }
 
 func TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.expectReply(w.regions[0][0], w.seatDecision("INCR"), "1")
 		w.across(func(_, far *machine) {
 			w.insist(far, w.seatOp(gateway.Del, nil))
@@ -284,7 +284,7 @@ func TestDecisionsStayReplacedIfAMessageHasReplacedTheirSuccessor(t *testing.T) 
 }
 
 func TestDecisionsTakeOnAChangeOfTTLThatTheyMissed(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("5")))
 		w.across(func(home, far *machine) {
 			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 2 * second})
@@ -299,7 +299,7 @@ func TestDecisionsTakeOnAChangeOfTTLThatTheyMissed(t *testing.T) {
 func TestDecisionsKeepADeadlineOfTheirOwn(t *testing.T) {
 	for name, words := range map[string][]string{"another": {"SET", "held", "XX", "EX", "100"}, "none": {"SET", "held", "XX"}} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 				w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("free")))
 				w.across(func(home, far *machine) {
 					w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 500 * ms})
@@ -312,7 +312,7 @@ func TestDecisionsKeepADeadlineOfTheirOwn(t *testing.T) {
 }
 
 func TestDecisionsOutlastAMessageAndTheFillThatFollowsIt(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.across(func(home, far *machine) {
 			message := w.stampAt(home)
 			w.expectReply(home, sentAfter(w.seatDecision("SET", "held", "NX"), message), "OK")
@@ -341,7 +341,7 @@ func TestDecisionsThatDeleteOutlastAMessage(t *testing.T) {
 }
 
 func TestDecisionsThatPollForAMessagesWriteGetIt(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.across(func(home, far *machine) {
 			message := w.stampAt(home)
 			w.expectReply(home, sentAfter(w.seatDecision("GETDEL"), message), "")
@@ -400,7 +400,7 @@ func TestDecisionsThatAmendAValueOutlastAWriteFromAPause(t *testing.T) {
 }
 
 func TestDecisionsAfterADeadlineThatTheyMissedStay(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.insist(w.regions[0][0], w.seatOp(gateway.Set, []byte("5")))
 		w.across(func(home, far *machine) {
 			w.insist(far, gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 100 * ms})
@@ -459,7 +459,7 @@ func TestDecisionsThatOnlyAPeerHasAnsweredShowInPlainReads(t *testing.T) {
 }
 
 func TestDecisionsLieAboveAFillFromThePurgeLine(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, graceOf(second), func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(graceOf(second)), func(w *world) {
 		var held *gateway.Op
 		w.runFor(4 * second)
 		w.across(func(home, far *machine) {

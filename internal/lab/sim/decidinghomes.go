@@ -25,13 +25,13 @@ func (w *world) declareDecidedKeys() {
 	for _, prefix := range prefixes {
 		switch {
 		case len(w.regions) == 1:
-		case prefix == "mixed" && !w.gentle() && w.percent(40):
-			w.changeHomes(topology.HomeChange{Do: topology.FreeKeys, Prefix: prefix})
+		case prefix == "mixed" && !w.gentle() && !w.lateRegion && w.percent(40):
 			w.after(w.between(0, w.length/2), func() { w.changeSomeHome(prefix) })
 		default:
 			w.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: prefix})
 		}
 	}
+	w.teach(w.machines...)
 	w.noteHomes(w.scopes())
 	for _, key := range w.decidedKeys() {
 		prefixes = append(prefixes, string(key))

@@ -30,7 +30,8 @@ func TestSchedulesWithDecisions(t *testing.T) {
 	}
 	for _, what := range []string{
 		"decisions checked", "reads of decided keys checked", "histories linearized", "watches that held", "fills of decided keys",
-		"messages that write decided keys", "changes of TTL that became decisions", "homes moved", "decisions resumed", "fault: blackout", "node: state copies",
+		"messages that write decided keys", "changes of TTL that became decisions", "homes moved", "homes given to keys in use", "decisions refused on free keys",
+		"decisions resumed", "fault: blackout", "node: state copies",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("%d schedules had no %q", *decisionSeeds, what)
@@ -171,7 +172,7 @@ func TestDecisionsOutlastABlackoutIfNodesAlwaysSync(t *testing.T) {
 }
 
 func TestDecisionsMoveWithTheirReceipts(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
 		old, heir := w.regions[0], w.regions[1]
 		w.part(old, heir, 500*ms)
 		first := w.seatDecision("INCR")
@@ -240,7 +241,7 @@ func TestDecisionsThatWereGivenUpUndoNoLaterWrite(t *testing.T) {
 }
 
 func TestDecisionsLoseToTheBlindWritesThatTheyMissed(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.part(w.regions[0], w.regions[1], 300*ms)
 		w.insist(w.regions[1][0], w.seatOp(gateway.Set, []byte("blind")))
 		w.runFor(100 * ms)
@@ -255,7 +256,7 @@ func TestDecisionsBeatTheFillsThatMissedThem(t *testing.T) {
 		"after a decision": func(w *world) gateway.Op { return w.seatDecision("SET", "brief", "PX", "1") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 				home, far := w.regions[0][0], w.regions[1][0]
 				w.insist(home, w.seatOp(gateway.Set, nil)) // so recent that no result is lifted
 				w.insist(home, end(w))
@@ -271,7 +272,7 @@ func TestDecisionsBeatTheFillsThatMissedThem(t *testing.T) {
 }
 
 func TestDecisionsMakeAnAbsenceFinal(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		set := w.seatOp(gateway.Set, []byte("blind"))
 		set.TTL = second
@@ -287,7 +288,7 @@ func TestDecisionsMakeAnAbsenceFinal(t *testing.T) {
 
 // A decider stops with an open proposal, for longer than tombstones are kept.
 func TestDecisionsThatArePublishedLateMeetTheirTombstones(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, graceOf(200*ms), func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(graceOf(200*ms)), func(w *world) {
 		order := w.deciders()
 		w.runFor(second)
 		w.expectReply(order[0], w.seatDecision("INCR"), "1")
@@ -365,7 +366,7 @@ func TestDecisionsStayBelowAnAtomicWriteThatCommitsLate(t *testing.T) {
 }
 
 func TestDecisionsPassOnTheirTokensPast(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
 		write, op := w.seatOp(gateway.Set, nil), w.seatDecision("INCR")
 		write.Keys = [][]byte{[]byte("other")}
 		op.Token = w.insist(w.regions[1][0], write).Token

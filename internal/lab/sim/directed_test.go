@@ -9,6 +9,8 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -59,12 +61,31 @@ func (w *world) tell(scenario Scenario, nodes []int, adjust func(*plan), script 
 		w.keys = append(w.keys, w.newKey(w.dice, i))
 	}
 	return w.run(func() {
-		w.awaitReady()
+		if w.awaitReady(); w.allHomed {
+			w.changeHomes(topology.HomeChange{Do: topology.SetHome})
+			w.runFor(second)
+		}
 		script(w)
 	})
 }
 
 func asItIs(*plan) {}
+
+// homed has a story of several regions take decisions, as an operator would.
+func homed(adjust func(*plan)) func(*plan) {
+	return func(p *plan) {
+		adjust(p)
+		p.allHomed = true
+	}
+}
+
+// crossing lets a story's writes cross its decisions between regions, which leaves it the time to put a fault in between.
+func crossing(adjust func(*plan)) func(*plan) {
+	return func(p *plan) {
+		adjust(p)
+		p.tuning.Switches |= nodeview.OverlookHomes
+	}
+}
 
 // ask makes one call, and returns it once it has been answered and judged.
 func (w *world) ask(c *call) *call {

@@ -150,7 +150,7 @@ func TestAHoldThatIsRenewedLateNeverExpiresAndReturnsInItsHome(t *testing.T) {
 }
 
 func TestAHoldThatIsRenewedLateNeverExpiresAndReturnsElsewhere(t *testing.T) {
-	expectFailure(t, "an expired hold comes back", "came back", Chaos, []int{3, 3}, farApart, func(w *world) {
+	expectFailure(t, "an expired hold comes back", "came back", Chaos, []int{3, 3}, homed(farApart), func(w *world) {
 		w.renewHold(15*ms, w.regions[1:])
 	})
 }

@@ -58,7 +58,10 @@ func (w *world) changeSomeHome(prefix string) {
 	change := w.someHome(prefix)
 	switch was := w.scopes().IsHomed([]byte(prefix), w.control.current); {
 	case w.percent(25):
-		if w.proposeHomes(topology.HomeChange{Do: topology.FreeKeys, Prefix: prefix}) {
+		if change.Do = pick(w.dice, topology.FreeKeys, topology.RemoveHome); w.lateRegion {
+			change.Do = topology.FreeKeys // no region is added to a cluster that decides keys without a rule
+		}
+		if w.proposeHomes(change) {
 			w.count("homes taken away")
 			w.after(w.between(0, w.length/3), func() { w.changeSomeHome(prefix) })
 		}
@@ -138,9 +141,6 @@ func (w *world) awaitHomes() bool {
 
 // noteHomes records where a table lets each key be written.
 func (w *world) noteHomes(table *topology.Scopes) {
-	if w.homes == nil {
-		w.homes, w.freed = map[string]uint8{}, map[string]bool{}
-	}
 	for _, key := range w.decidedKeys() {
 		w.homes[string(key)] |= 1 << table.HomeOf(key, w.control.current).Region
 		w.freed[string(key)] = w.freed[string(key)] || !table.IsHomed(key, w.control.current)
@@ -195,5 +195,14 @@ func (w *world) forgetAnnouncements(m *machine) {
 	if w.opts.Homes && slices.ContainsFunc(w.regions[m.region], func(o *machine) bool { return o != m && (o.node == nil || o.rebuilding()) }) {
 		kept := w.acked[m.region].Without(w.announced)
 		w.acked[elsewhere], w.acked[m.region] = w.acked[elsewhere].Or(w.acked[m.region].Without(kept)), kept
+	}
+}
+
+// teach gives machines the latest map at once, as the operator's command does at its end.
+func (w *world) teach(machines ...*machine) {
+	for _, m := range machines {
+		if m.running() {
+			m.learn(w.control.current)
+		}
 	}
 }

@@ -76,7 +76,7 @@ func waysToDisturbTheHome() map[string]func(*world) {
 func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T) {
 	for name, disturb := range waysToDisturbTheHome() {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.LogBytes = 600 }, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(func(p *plan) { p.tuning.LogBytes = 600 }), func(w *world) {
 				home, far, anyway := w.regions[0][0], w.regions[1][0], func(*gateway.Op) {}
 				w.runFor(100 * ms)
 				healed := w.now + second
@@ -103,7 +103,7 @@ func TestDecisionsOutlastDeletesThoughTheirHomeIsDisturbedAsItMends(t *testing.T
 }
 
 func TestDecisionsTakeNoValueTwiceBesideDeletesFromAfar(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		taken, made, end := map[string]bool{}, 0, w.now+second
 		var work func(m *machine, turn int)
 		work = func(m *machine, turn int) {
@@ -136,7 +136,7 @@ func TestDecisionsTakeNoValueTwiceBesideDeletesFromAfar(t *testing.T) {
 }
 
 func TestDecisionsOutlastAnAtomicMessageThatAnotherHasReplaced(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.across(func(home, far *machine) {
 			first := w.stampAt(home)
 			w.runFor(ms)
@@ -154,7 +154,7 @@ func TestDecisionsOutlastAnAtomicMessageThatAnotherHasReplaced(t *testing.T) {
 // A set has rightly replaced the result. A third region has it on disk when the result comes, and must show what the home does.
 func TestDecisionsThatASetHasReplacedShowNowhereBesideALaterMessage(t *testing.T) {
 	spills := func(p *plan) { p.tuning.SpillAfter, p.tuning.SpillBytes = 0, 0 }
-	direct(t, Chaos, []int{3, 3, 3}, spills, func(w *world) {
+	direct(t, Chaos, []int{3, 3, 3}, crossing(spills), func(w *world) {
 		home, third, far := w.regions[0][0], w.regions[1][0], w.regions[2][0]
 		w.runFor(second)
 		w.insist(far, w.seatOp(gateway.Set, []byte("set")))
@@ -173,7 +173,7 @@ func TestDecisionsThatASetHasReplacedShowNowhereBesideALaterMessage(t *testing.T
 }
 
 func TestDecisionsThatAwaitTheirMendOutlastADelayedWrite(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		var delayed gateway.Op
 		w.across(func(home, far *machine) {
 			w.insist(far, w.seatOp(gateway.Del, nil))
@@ -190,7 +190,7 @@ func TestDecisionsThatAwaitTheirMendOutlastADelayedWrite(t *testing.T) {
 }
 
 func TestDecisionsThatAnExpiredSetHasReplacedStayGoneAfterARestart(t *testing.T) {
-	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3, 3}, crossing(asItIs), func(w *world) {
 		w.runFor(second)
 		w.part(w.machines[:6], w.regions[2], 2*second) // so that the logs keep the result
 		w.across(func(home, far *machine) {
@@ -214,7 +214,7 @@ func TestDecisionsThatAnExpiredSetHasReplacedStayGoneAfterARestart(t *testing.T)
 }
 
 func TestDecisionsTakeOnAChangeOfTTLOfAShardsFirstFill(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		miss := w.insist(w.regions[0][0], gateway.Op{Keys: [][]byte{seat}, Load: new(wire.LoadOptions)})
 		w.insist(w.regions[0][0], sentAfter(gateway.Op{Kind: gateway.Fill, Keys: [][]byte{seat}, Value: []byte("5"), Ticket: miss.Results[0].Ticket}, miss))
 		w.across(func(home, far *machine) {
@@ -228,7 +228,7 @@ func TestDecisionsTakeOnAChangeOfTTLOfAShardsFirstFill(t *testing.T) {
 }
 
 func TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		far, write := w.regions[1], gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
 		w.across(func(home, _ *machine) {
 			acknowledged := false
@@ -251,7 +251,7 @@ func TestDecisionsOutlastAnAtomicDeleteThatIsAppliedAfterThem(t *testing.T) {
 func TestDecisionsOutlastADeleteAndAMessageThatHaveSettledTogether(t *testing.T) {
 	for name, moves := range map[string]bool{"the home stays": false, "the home moves": true} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.LogBytes = 1 }, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(func(p *plan) { p.tuning.LogBytes = 1 }), func(w *world) {
 				home, far := w.regions[0][0], w.regions[1][0]
 				w.runFor(100 * ms)
 				w.part(w.regions[0], w.regions[1], second)

@@ -21,7 +21,7 @@ func (w *world) crossRetiming(home, far *machine) stamp.Time {
 func TestAChangeOfTTLThatCrossedADecisionOutlastsADisturbedHome(t *testing.T) {
 	for name, disturb := range waysToDisturbTheHome() {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 				var deadline stamp.Time
 				home := w.regions[0]
 				w.insist(home[0], w.seatOp(gateway.Set, []byte("5")))
@@ -40,7 +40,7 @@ func TestAChangeOfTTLThatCrossedADecisionOutlastsADisturbedHome(t *testing.T) {
 
 // The result settles in the far region, whose backlog may then leave out what that has replaced.
 func TestAChangeOfTTLThatCrossedADecisionOutlastsALongCut(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		home, far := w.regions[0], w.regions[1]
 		w.insist(home[0], w.seatOp(gateway.Set, []byte("5")))
 		w.runFor(second)

@@ -33,7 +33,7 @@ func TestReceiptsOfOneValueShareItsReply(t *testing.T) {
 
 func TestAReceiptThatSharesAReplyGivesItForAsLongAsItsIDIsGood(t *testing.T) {
 	const grace = 8 * second
-	direct(t, Chaos, []int{3, 3}, graceOf(grace), func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(graceOf(grace)), func(w *world) {
 		m := w.machines[0]
 		w.expectReply(m, w.seatDecision("SET", longValue(0)), "OK")
 		w.expectReply(m, w.seatDecision("GETEX"), longValue(0))

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAHomeThatLeftARegionOfCopiesNamesItsHalt(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Disaster, []int{3, 3}, homed(asItIs), func(w *world) {
 		first, heir := w.regions[0], w.regions[1][0]
 		w.expectReply(first[0], w.seatDecision("INCR"), "1")
 		w.runFor(second)

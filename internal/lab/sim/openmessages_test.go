@@ -61,9 +61,9 @@ func TestARecoveryKeepsTheLaterDecisionOfAnEarlierMessage(t *testing.T) {
 			w.expectSeat("held")
 		}
 	}
-	t.Run("an ordinary decision", func(t *testing.T) { direct(t, Disaster, []int{3, 6}, twoShards, story(false)) })
+	t.Run("an ordinary decision", func(t *testing.T) { direct(t, Disaster, []int{3, 6}, crossing(twoShards), story(false)) })
 	t.Run("a message's", func(t *testing.T) {
-		expectFailure(t, "a recovery drops a later decision", `has ""`, Disaster, []int{3, 6}, twoShards, story(true))
+		expectFailure(t, "a recovery drops a later decision", `has ""`, Disaster, []int{3, 6}, crossing(twoShards), story(true))
 	})
 }
 
@@ -86,8 +86,8 @@ func TestAMessageHearsOfALaterDecisionAfterAStartFromCopies(t *testing.T) {
 			w.expectError(answer, gateway.ErrStale)
 		}
 	}
-	t.Run("no start", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(false)) })
+	t.Run("no start", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, homed(asItIs), story(false)) })
 	t.Run("a start", func(t *testing.T) {
-		expectFailure(t, "a message that is not told STALE", "got <nil>", Disaster, []int{3, 3}, asItIs, story(true))
+		expectFailure(t, "a message that is not told STALE", "got <nil>", Disaster, []int{3, 3}, homed(asItIs), story(true))
 	})
 }

@@ -12,35 +12,6 @@ import (
 // Open bugs of writes that a home misses, and of a removed scope; see open_test.go.
 // Each story also runs without its trigger, and must then pass.
 
-// One replica of the home has the first delivery's write, so the second makes none. The decider has yet to get it.
-func TestADecisionSeesAMessageThatItsHomeAcknowledgedAsARepeat(t *testing.T) {
-	story := func(twice bool) func(*world) {
-		return func(w *world) {
-			home, far := w.regions[0], w.regions[1]
-			w.runFor(second)
-			write := asStep(blindWrites["a set"], w.stampAt(far[0]), 0)
-			w.runFor(second)
-			w.expectReply(home[0], w.seatDecision("GETDEL"), "") // so that one replica has the turn
-			decider := w.deciders()[0]
-			other := home[(decider.index+1)%len(home)]
-			defer w.cutBetween(far, []*machine{decider})()
-			if twice {
-				w.insist(far[0], write)
-				w.stepUntil("the write", func() bool {
-					return w.insist(other, gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Found
-				})
-			}
-			w.insist(other, write)
-			w.expectReply(decider, w.seatDecision("SET", "held", "NX"), "")
-		}
-	}
-	near := func(p *plan) { p.lan, p.syncAlways, p.wan[0][1], p.wan[1][0] = 100, false, 5*ms, 5*ms }
-	t.Run("one delivery", func(t *testing.T) { direct(t, Chaos, []int{3, 3}, near, story(false)) })
-	t.Run("two deliveries", func(t *testing.T) {
-		expectFailure(t, "a decision that misses a repeated message", `got "OK"`, Chaos, []int{3, 3}, near, story(true))
-	})
-}
-
 // Replicas drop their notes of crossings at any loss, even one that hides nothing.
 func TestAChangeOfTTLThatCrossedADecisionOutlastsAStartFromCopies(t *testing.T) {
 	story := func(copied bool) func(*world) {
@@ -67,9 +38,10 @@ func TestAChangeOfTTLThatCrossedADecisionOutlastsAStartFromCopies(t *testing.T) 
 			w.expectSeatUntil("6", deadline)
 		}
 	}
-	t.Run("their own disks", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(false)) })
+	t.Run("their own disks", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, crossing(asItIs), story(false)) })
+	t.Run("copies, in a home", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, homed(asItIs), story(true)) })
 	t.Run("copies", func(t *testing.T) {
-		expectFailure(t, "a loss drops a crossing change of TTL", `has "6" until 0,`, Disaster, []int{3, 3}, asItIs, story(true))
+		expectFailure(t, "a loss drops a crossing change of TTL", `has "6" until 0,`, Disaster, []int{3, 3}, crossing(asItIs), story(true))
 	})
 }
 
@@ -102,10 +74,11 @@ func TestAHoldOutlastsAnEarlierDeleteThroughARestoreOfItsHome(t *testing.T) {
 			w.expectSeat("held")
 		}
 	}
-	t.Run("their own disks", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(true, false)) })
-	t.Run("no delete", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, asItIs, story(false, true)) })
+	t.Run("their own disks", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, crossing(asItIs), story(true, false)) })
+	t.Run("no delete", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, crossing(asItIs), story(false, true)) })
+	t.Run("restored disks, in a home", func(t *testing.T) { direct(t, Disaster, []int{3, 3}, homed(asItIs), story(true, true)) })
 	t.Run("restored disks", func(t *testing.T) {
-		expectFailure(t, "a loss ends a crossing", `and not "held"`, Disaster, []int{3, 3}, asItIs, story(true, true))
+		expectFailure(t, "a loss ends a crossing", `and not "held"`, Disaster, []int{3, 3}, crossing(asItIs), story(true, true))
 	})
 }
 

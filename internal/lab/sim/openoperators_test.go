@@ -43,7 +43,7 @@ func TestAnIDIsRefusedAfterARecoveryOnSlowClocks(t *testing.T) {
 
 // Releases before 7bc46f7 did not record that a retirement was planned.
 func TestDecisionsGoOnAfterAnUpgradeWhoseFirstRegionWasRetired(t *testing.T) {
-	expectFailure(t, "an upgraded cluster asks for home resume", "home resume", Chaos, []int{3, 3}, asItIs, func(w *world) {
+	expectFailure(t, "an upgraded cluster asks for home resume", "home resume", Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
 		w.runFor(second)
 		(&operator{world: w}).endRegion(0)
 		w.edit(0, func(region *topology.Region) { region.RetiredByOldRelease = true })

@@ -25,7 +25,7 @@ func TestANodeWhoseMapIsLateServesWhileItsRegionShrinks(t *testing.T) {
 // The miss must put a time from after the outage into its token. It takes the watermark, which has moved on by when the disk shows it.
 func TestAValueThatExpiredInAnOutageIsAMissAtOnceInAScope(t *testing.T) {
 	syncing := func(p *plan) { p.syncAlways, p.syncTime = true, 4*ms }
-	expectFailure(t, "TRYAGAIN for a value that expired in an outage", "gave TRYAGAIN no replica could cover", Chaos, []int{3, 3}, syncing, func(w *world) {
+	expectFailure(t, "TRYAGAIN for a value that expired in an outage", "gave TRYAGAIN no replica could cover", Chaos, []int{3, 3}, homed(syncing), func(w *world) {
 		near := w.regions[0]
 		w.runFor(second)
 		w.propose(fare, 1<<0)

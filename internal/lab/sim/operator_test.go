@@ -29,7 +29,7 @@ func TestHaltsAndReceiptsFollowAKey(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			o := &operator{world: newWorld(seed, Options{})}
-			if err := o.tell(Disaster, []int{3, 3, 3}, graceOf(second), func(*world) { o.play() }).Err; err != nil {
+			if err := o.tell(Disaster, []int{3, 3, 3}, homed(graceOf(second)), func(*world) { o.play() }).Err; err != nil {
 				t.Fatalf("%v\nafter: %s", err, strings.Join(o.steps, "; "))
 			}
 		})
@@ -121,6 +121,20 @@ func (o *operator) removeHome() {
 	if rules := o.scopes().Current().Homes.List; len(rules) > 0 {
 		if prefix := pick(o.dice, rules...).Prefix; o.changeHomes(topology.HomeChange{Do: topology.RemoveHome, Prefix: prefix}) {
 			o.step("home remove %q", prefix)
+		}
+	}
+	for _, s := range o.seats { // a scope's keys are free once no rule of its own is left
+		if !o.scopes().IsHomed(s.key, o.control.current) && s.scope >= 0 {
+			o.rehome(o.keys[s.scope].prefix())
+		}
+	}
+}
+
+func (o *operator) rehome(prefix string) {
+	for r := range o.control.current.LiveIn(o.scopes().Of([]byte(prefix))) {
+		if o.changeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: prefix, Region: r}) {
+			o.step("home set %q %d", prefix, r)
+			return
 		}
 	}
 }

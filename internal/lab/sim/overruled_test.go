@@ -40,7 +40,7 @@ func (w *world) expectHeldThroughout(held *gateway.Op, at []*machine) {
 func TestDecisionsOutlastAnEarlierDeleteFromAnotherRegion(t *testing.T) {
 	for name, region := range map[string]int{"at home": 0, "afar": 1} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 				var held *gateway.Op
 				w.across(func(home, far *machine) {
 					w.insist(far, w.seatOp(gateway.Del, nil))
@@ -53,7 +53,7 @@ func TestDecisionsOutlastAnEarlierDeleteFromAnotherRegion(t *testing.T) {
 }
 
 func TestDecisionsGiveWayToALaterDeleteWithAnEarlierID(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		w.across(func(home, far *machine) {
 			del := w.seatOp(gateway.Del, nil)
 			w.runFor(10 * ms)
@@ -66,7 +66,7 @@ func TestDecisionsGiveWayToALaterDeleteWithAnEarlierID(t *testing.T) {
 }
 
 func TestDecisionsShowToTheirHolderWhereAMessageHasCrossed(t *testing.T) {
-	forBlindWrites(t, []int{3, 3}, asItIs, func(w *world, write gateway.Op) {
+	forBlindWrites(t, []int{3, 3}, crossing(asItIs), func(w *world, write gateway.Op) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		message := w.stampAt(home)
 		held := w.insist(home, sentAfter(w.seatDecision("SET", "held", "NX"), message))
@@ -76,7 +76,7 @@ func TestDecisionsShowToTheirHolderWhereAMessageHasCrossed(t *testing.T) {
 }
 
 func TestDecisionsOutlastSeveralMessagesThatCrossThem(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		var held *gateway.Op
 		w.across(func(home, far *machine) {
 			message := w.stampAt(home)
@@ -90,7 +90,7 @@ func TestDecisionsOutlastSeveralMessagesThatCrossThem(t *testing.T) {
 }
 
 func TestDecisionsOutlastAMessageThoughTheirHomeCrashesAsItArrives(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		home := w.regions[0]
 		w.across(func(_, far *machine) {
 			message := w.stampAt(far)
@@ -112,7 +112,7 @@ func TestDecisionsOutlastAMessageThoughTheirHomeCrashesAsItArrives(t *testing.T)
 }
 
 func TestDecisionsShowToTheirHolderBesideAMessageThatIsNotYetApplied(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1]
 		message := w.stampAt(home)
 		held := w.insist(home, sentAfter(w.seatDecision("SET", "held", "NX"), message))
@@ -236,7 +236,7 @@ func TestDecisionsBeatNoWriteThatIsAcknowledgedAsItsIDLapses(t *testing.T) {
 }
 
 func TestDecisionsAreNotFoughtOverWhileTheirHomeAwaitsARelease(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		old, heir := w.regions[0], w.regions[1]
 		w.runFor(100 * ms)
 		w.cutPipes(2*second, pipesBetween(heir, old)...)
@@ -256,7 +256,7 @@ func TestDecisionsAreNotFoughtOverWhileTheirHomeAwaitsARelease(t *testing.T) {
 }
 
 func TestDecisionsOutlastMoreDeletesThanStayInMemory(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.TombstoneBytes = 0 }, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(func(p *plan) { p.tuning.TombstoneBytes = 0 }), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		forAll := func(m *machine, op func() gateway.Op, judge func(*gateway.Op)) {
 			open := 0
@@ -304,7 +304,7 @@ func TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, homed(func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }), func(w *world) {
 				del := story.del
 				del.ID = w.seatOp(gateway.Del, nil).ID
 				del.ID.Time += 200 * ms
@@ -318,7 +318,7 @@ func TestDecisionsOutlastAnEarlierDeleteWhoseIDLeadsTheClock(t *testing.T) {
 }
 
 func TestDecisionsFromAfarAreAnsweredThoughTheCallersGroupIsDown(t *testing.T) {
-	direct(t, Chaos, []int{3, 6}, func(p *plan) { p.shards = 2 }, func(w *world) {
+	direct(t, Chaos, []int{3, 6}, homed(func(p *plan) { p.shards = 2 }), func(w *world) {
 		w.runFor(100 * ms)
 		op := w.seatDecision("INCR")
 		for i := 0; keyspace.ShardOf(op.Keys[0], w.shards) != 1; i++ {
@@ -359,7 +359,7 @@ func TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain(t *testing.T) {
 }
 
 func TestDecisionsOutlastTheDeleteOfAMessageWhoseStampLeadsTheClock(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(func(p *plan) { p.wan[0][1], p.wan[1][0] = 30*ms, 30*ms }), func(w *world) {
 		far, fast := w.regions[1][0], w.seatOp(gateway.Set, []byte("fast"))
 		fast.Keys, fast.ID.Time = numberedKey(0), fast.ID.Time+150*ms
 		w.highest = fast.ID.Time + ms
@@ -383,7 +383,7 @@ func TestADecisionThatWasGivenUpAtOnceLeavesALaterOne(t *testing.T) {
 }
 
 func TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.lan = 100 }, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(func(p *plan) { p.lan = 100 }), func(w *world) {
 		w.runFor(second)
 		del := w.seatOp(gateway.Del, nil)
 		del.ID.Time += 3 * ms
@@ -394,7 +394,7 @@ func TestADeleteThatLeadsByUnderAHeartbeatLeavesALaterHold(t *testing.T) {
 }
 
 func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		far, write := w.regions[1], gateway.Op{Kind: gateway.Atomic, Changes: []gateway.Change{{Key: seat, Delete: true}, {Key: []byte("other"), Delete: true}}}
 		var held *gateway.Op
 		w.across(func(home, _ *machine) {
@@ -413,7 +413,7 @@ func TestAHolderReadsItsHoldBesideAnAtomicDeleteThatIsNotYetApplied(t *testing.T
 
 // Until the message arrives, the home is as it would be had none been sent. So it must show the set.
 func TestASetReplacesAHoldBeforeALaterMessageArrives(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.wan[0][1], p.wan[1][0] = 100*ms, 100*ms }, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(func(p *plan) { p.wan[0][1], p.wan[1][0] = 100*ms, 100*ms }), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(second)
 		w.insist(far, w.seatOp(gateway.Set, []byte("set")))
@@ -429,7 +429,7 @@ func TestASetReplacesAHoldBeforeALaterMessageArrives(t *testing.T) {
 func TestDecisionsThatDeleteOutlastADeleteAndAMessageThatCrossThem(t *testing.T) {
 	for name, gap := range map[string]stamp.Time{"together": 0, "apart": 2 * second} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 				home, far := w.regions[0][0], w.regions[1][0]
 				w.runFor(100 * ms)
 				w.part(w.regions[0], w.regions[1], 400*ms)
@@ -449,7 +449,7 @@ func TestDecisionsThatDeleteOutlastADeleteAndAMessageThatCrossThem(t *testing.T)
 }
 
 func TestDecisionsOfAMessageGiveWayToItsOwnLaterDelete(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		far := w.regions[1][0]
 		message := w.stampAt(far)
 		w.runFor(10 * ms)

@@ -9,7 +9,7 @@ import (
 func TestAHoldIsExtendedBesideAMessageThatIsNotYetApplied(t *testing.T) {
 	for name, region := range map[string]int{"at home": 0, "afar": 1} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 				home, far, at := w.regions[0][0], w.regions[1], w.regions[region][1]
 				message := w.stampAt(home)
 				held := w.insist(home, sentAfter(w.seatDecision("SET", "held", "NX"), message))

@@ -10,7 +10,7 @@ import (
 
 // No node knows of the later history, and nobody says --restored.
 func TestDecisionsHaltOnceAWholeClusterIsPutBackFromCopies(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Disaster, []int{3, 3}, homed(asItIs), func(w *world) {
 		home := w.regions[0]
 		w.expectReply(home[0], w.seatDecision("INCR"), "1")
 		w.runFor(second)
@@ -72,7 +72,7 @@ func TestStatusTellsOfAStartFromCopiesBeforeAnyDecision(t *testing.T) {
 func forMovedDirectories(t *testing.T, story func(w *world, move func([]*machine))) {
 	for name, proved := range map[string]bool{"whole": true, "unproved": false} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Disaster, []int{3, 3}, crossing(asItIs), func(w *world) {
 				story(w, func(machines []*machine) {
 					w.runFor(2 * second)
 					stopAll(machines)

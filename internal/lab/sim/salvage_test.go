@@ -74,7 +74,7 @@ func outliveSource(w *world, heard bool) {
 
 // A newcomer has copied a result that had yet to settle, and its group then loses that with its power.
 func TestAResultThatOneReplicaHasSavedFromALossReachesAll(t *testing.T) {
-	direct(t, Disaster, []int{4, 3}, asItIs, func(w *world) {
+	direct(t, Disaster, []int{4, 3}, homed(asItIs), func(w *world) {
 		holders, newcomer := w.machines[:3], w.machines[3]
 		w.runFor(second)
 		mendFar := w.isolateRegion(1)

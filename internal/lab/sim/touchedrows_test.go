@@ -23,7 +23,7 @@ func (w *world) readThroughSeat(m *machine, row string) []byte {
 func TestARowIsCachedAfterADecisionOfItsTTL(t *testing.T) {
 	for name, revision := range map[string]mvcc.Revision{"loaded": 0, "hint": 7} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
 				m := w.regions[1][0]
 				if set := w.seatOp(gateway.Set, []byte("hint")); revision != 0 {
 					set.Revision = revision
@@ -50,7 +50,7 @@ func TestARowIsCachedAfterADecisionOfItsTTL(t *testing.T) {
 
 // The write is below the delete that the row's miss saw, so only the rule for rivals can end that row.
 func TestARowLosesToItsRivalAfterADecisionOfItsTTL(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		home, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(second)
 		w.part(w.regions[0], w.regions[1], second)
@@ -68,7 +68,7 @@ func TestARowLosesToItsRivalAfterADecisionOfItsTTL(t *testing.T) {
 
 func TestARowThatIsReadAllTheTimeIsCachedAgainAfterADecisionEndsIt(t *testing.T) {
 	const grace = 500 * ms
-	direct(t, Chaos, []int{3, 3}, graceOf(grace), func(w *world) {
+	direct(t, Chaos, []int{3, 3}, homed(graceOf(grace)), func(w *world) {
 		m := w.machines[0]
 		w.readThroughSeat(m, "old row")
 		w.expectSeat("old row")

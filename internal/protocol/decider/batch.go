@@ -94,7 +94,7 @@ func (d *Decider) hasRoom(b *batch, c *call) bool {
 func (d *Decider) consider(c *call, b *batch) (taken bool) {
 	key, scopes := c.key(), d.Env.Scopes
 	rule := scopes.HomeOf(key, d.Env.Map)
-	if rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) || !c.Retimes && scopes.Frees(key, d.Env.Map) {
+	if rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) || !c.Retimes && !d.Env.TakesDecisions(key) {
 		d.refuse(c, wire.Raise)
 		return true
 	}

@@ -90,10 +90,10 @@ func (g *Gateway) isHomedAbroad(key []byte) bool {
 
 // checkHomed refuses a decision on a free key.
 func (g *Gateway) checkHomed(key []byte) error {
-	table, m := g.env.Scopes, g.env.Map
-	if !table.Frees(key, m) {
+	if g.env.TakesDecisions(key) {
 		return nil
 	}
+	table, m := g.env.Scopes, g.env.Map
 	rule := table.HomeOf(key, m)
 	if _, coming := table.WrittenIn(key); coming && !m.Homed(rule) {
 		return fmt.Errorf("%w the key is being given a home; nothing was done; %s", ErrTryAgain, topology.UnfinishedHomes)

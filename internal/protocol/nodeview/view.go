@@ -63,6 +63,11 @@ type View struct {
 	frontiers [stamp.MaxRegions]frontier
 }
 
+// TakesDecisions reports whether a key does.
+func (v *View) TakesDecisions(key []byte) bool {
+	return v.Scopes.IsHomed(key, v.Map) || v.Tuning.Has(OverlookHomes)
+}
+
 // Present returns the latest time that a token may have closed or stamped. It allows
 // for clocks that differ a little. A later time is waited for, since taking it on
 // would put every other session's stamps ahead of the clock too.

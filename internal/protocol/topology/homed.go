@@ -135,8 +135,3 @@ func (m *Map) HomeName(rule Home) string {
 	}
 	return m.Regions[rule.Region].Name
 }
-
-// Frees reports whether an operator has freed a key.
-func (s *Scopes) Frees(key []byte, m *Map) bool {
-	return !s.IsHomed(key, m) && (s.HomeOf(key, m).Mode != Undeclared || s.MovingHomes() && s.NextHomes.Of(s.Of(key), string(key), m).Mode == Free)
-}
