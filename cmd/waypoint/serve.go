@@ -21,8 +21,9 @@ import (
 )
 
 type serveCmd struct {
-	File  string `name:"config" help:"A TOML file of settings, named as these flags are." placeholder:"FILE"`
-	Check bool   `help:"Check the settings, keys and directory, print a summary as JSON, and exit."`
+	File       string `name:"config" help:"A TOML file of settings, named as these flags are." placeholder:"FILE"`
+	Check      bool   `help:"Check the settings, keys and directory, print a summary as JSON, and exit."`
+	CheckHomes bool   `help:"Read the journal of release a58caa59 or earlier, fail if its upgrade needs homes-chosen, and exit."`
 	daemon.Config
 	LogFormat string     `group:"Logs" help:"text or json." enum:"text,json" default:"text"`
 	LogLevel  slog.Level `group:"Logs" help:"debug, info, warn or error." default:"info"`
@@ -38,6 +39,9 @@ func (*serveCmd) BeforeResolve(ctx *kong.Context) error {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	if c.CheckHomes {
+		return daemon.CheckHomes(ctx, c.Config)
+	}
 	if c.Check {
 		return c.check()
 	}

@@ -72,6 +72,9 @@ func Check(cfg Config) (Summary, error) {
 	if err := control.CheckDir(filepath.Join(cfg.Dir, "control"), cfg.Region, topology.Node{Name: cfg.Name, Zone: cfg.Zone}); err != nil {
 		return Summary{}, err
 	}
+	if err := cfg.checkHomesBriefly(); err != nil {
+		return Summary{}, err
+	}
 	return Summary{
 		Version: version.String(), PeerProtocol: link.Version, OldestPeerProtocol: link.OldestVersion,
 		Name: cfg.Name, Region: cfg.Region, Zone: cfg.Zone, Dir: cfg.Dir, Keys: cfg.Keys,

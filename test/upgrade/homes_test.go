@@ -1,15 +1,20 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/upgrade"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -58,4 +63,28 @@ func TestOnlySeveralRegionsThatHaveDecidedMustChooseHomes(t *testing.T) {
 	}
 	testutil.NoError(t, upgrade.Journal(journal, cluster, slog.New(slog.DiscardHandler)))
 	expect(t.Context(), "once converted", journal, cluster, nil)
+}
+
+func TestANodeThatMustChooseHomesChangesNothing(t *testing.T) {
+	t.Parallel()
+	journal, _ := firstNode(t, sixthRelease, "killed")
+	dir := filepath.Dir(journal)
+	files := func() map[string]string {
+		all := map[string]string{}
+		for _, path := range testutil.Must(filepath.Glob(filepath.Join(dir, "*", "*"))) {
+			all[path] = string(testutil.Must(os.ReadFile(path)))
+		}
+		return all
+	}
+	before := files()
+	for _, how := range [][]string{{}, {"--check"}, {"--check-homes"}} {
+		args := append([]string{"serve", "--dir", dir, "--region=us-east", "--name=us-east-1", "--zone=a"}, how...)
+		out, err := exec.CommandContext(t.Context(), devtest.Binary(t), args...).CombinedOutput()
+		if err == nil || !bytes.Contains(out, []byte("homes-chosen")) {
+			t.Errorf("%s: %v: %s", how, err, out)
+		}
+	}
+	if !maps.Equal(before, files()) {
+		t.Error("the directory has changed")
+	}
 }

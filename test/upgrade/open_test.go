@@ -58,6 +58,9 @@ func (f fixture) open(t *testing.T, binary, dir string) {
 		awaitOperator(t, binary, dir)
 		flags = []string{"--only-killed"}
 	}
+	if decides(f.release) {
+		flags = append(flags, "--homes-chosen")
+	}
 	cluster := start(t, binary, dir, flags...)
 	f.checkAll(t, cluster, expected)
 	cluster.Stop()
