@@ -19,7 +19,7 @@ import (
 // writeOnArrival lets a write go on, or holds it for its past.
 func (s *writes) writeOnArrival(from topology.NodeID, req *wire.Request) {
 	switch {
-	case (s.hasPastOf(req) || s.env.Tuning.Has(nodeview.OverlookCuts)) && !s.deletesAhead(req):
+	case s.hasPastOf(req) || s.env.Tuning.Has(nodeview.OverlookCuts):
 		s.writeInOrder(from, req)
 	case !s.current:
 		s.refuse(from, req.ID, wire.Elsewhere)
@@ -43,9 +43,6 @@ func (s *writes) hasPastOf(req *wire.Request) bool {
 func (s *writes) releaseEarly() {
 	s.earlyWrites = slices.DeleteFunc(s.earlyWrites, func(w *waiter) bool {
 		if s.hasPastOf(&w.req) || s.env.Tuning.Has(nodeview.OverlookCuts) {
-			if s.deletesAhead(&w.req) && s.env.Mono-w.since < nodeview.MaxLead {
-				return false
-			}
 			s.writeInOrder(w.node, &w.req)
 			return true
 		}

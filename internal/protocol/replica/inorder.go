@@ -40,16 +40,6 @@ func (s *writes) writeInOrder(from topology.NodeID, req *wire.Request) {
 	}
 }
 
-// deletesAhead reports whether a delete must wait for the clock to reach its version, as a fast client's does. Its key's
-// home is elsewhere, and could otherwise create a value after the acknowledgement, but with a date below that version.
-func (s *writes) deletesAhead(req *wire.Request) bool {
-	if !deletes(req) {
-		return false
-	}
-	version, _ := s.backdated(s.env.Self, req)
-	return version.Time > s.env.Present() && !s.decisions.isHomeOf(req.Keys[0])
-}
-
 // markedAt returns when an atomic write's delete counts as logged, or zero if that is now.
 func (s *writes) markedAt(req *wire.Request, e *mvcc.Entry) stamp.Time {
 	if req.Write.Step != wire.ApplyStep || mvcc.KindOf(&e.Record) != mvcc.Delete {

@@ -67,7 +67,7 @@ func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 	}
 	e := mvcc.Entry{Deps: m.Deps, Record: m.Record(), Key: m.Key, Homebound: true}
 	if m.Deletes {
-		if born > s.env.Present() || top.Flags&mvcc.Dead != 0 && !s.versions.mayDelete(m.Key) {
+		if top.Flags&mvcc.Dead != 0 && !s.versions.mayDelete(m.Key) {
 			return false
 		}
 		e.Expires = s.crossings.Latest()
@@ -91,7 +91,7 @@ func (s *writes) checkUsual(from topology.NodeID, m *wire.UsualWrite) {
 	if refusal != nil && refusal.Outcome != wire.Full && (refusal.Outcome != wire.Elsewhere || s.neighbours.LivePeers() > 0) {
 		invariants.Broken("shard %d logs a usual write that is screened with outcome %d", s.shard, refusal.Outcome)
 	}
-	if _, backdated := s.backdated(from, req); backdated || s.deletesAhead(req) || s.isBuried(req) {
-		invariants.Broken("shard %d logs a usual write that is backdated (%t), early or buried", s.shard, backdated)
+	if _, backdated := s.backdated(from, req); backdated || s.isBuried(req) {
+		invariants.Broken("shard %d logs a usual write that is backdated (%t) or buried", s.shard, backdated)
 	}
 }
