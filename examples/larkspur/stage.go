@@ -67,6 +67,10 @@ func (s *stage) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Seats are sold by decisions, so their keys need a home.
+	if _, err := output(ctx, dir, binary, "home", "set", "seat:", "us-east", "--dir", "cluster"); err != nil {
+		return err
+	}
 	s.oneWay = cluster.RTT("us-east", "us-west") / 2
 	s.west = cluster.Addrs("us-west")
 	for _, addr := range append(cluster.Addrs("us-east"), s.west[0], cluster.Addrs("eu-west")[0]) {

@@ -40,7 +40,7 @@ type kitchen struct {
 }
 
 func TestRecipes(t *testing.T) {
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{"hold:", "payment:", "cart:", "searches:"}})
 	dial := func(region string) *client.Client {
 		cache := testutil.Must(client.Dial(t.Context(), client.Options{Addrs: cluster.File().Addrs(region), Timeout: 50 * time.Second, FallbackAfter: time.Minute}))
 		t.Cleanup(func() { _ = cache.Close() })

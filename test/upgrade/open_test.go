@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -62,6 +63,14 @@ func (f fixture) open(t *testing.T, binary, dir string) {
 		flags = append(flags, "--homes-chosen")
 	}
 	cluster := start(t, binary, dir, flags...)
+	if decides(f.release) && f.inPlace {
+		for _, prefix := range []string{"checkpoint:", "tail:", "east:"} {
+			out, err := exec.CommandContext(t.Context(), binary, "home", "set", prefix, "us-east", "--dir", dir).CombinedOutput()
+			if err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+		}
+	}
 	f.checkAll(t, cluster, expected)
 	cluster.Stop()
 	testutil.NoError(t, cluster.Crashes())

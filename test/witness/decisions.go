@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	leaseTerm              = second
 	// copiesKept is how many of its additions a shopper may send again.
 	copiesKept = 32
+	// shopRow begins the keys that need a home. Until an operator gives it one, the shoppers try again.
+	shopRow = "shop:"
 )
 
 // tally has the commands for one type of value.
@@ -73,7 +76,7 @@ func (r *recorder) shop() map[string]tally {
 
 func (s *shopper) step() {
 	sc, t := s.anyScope(), pick(tallies)
-	key := sc.key(fmt.Sprint(t.name, int64(s.now()/talliesLast)))
+	key := sc.key(fmt.Sprint(shopRow, t.name, int64(s.now()/talliesLast)))
 	switch n := rand.IntN(100); {
 	case n < 45:
 		s.add(key, t)
@@ -84,11 +87,11 @@ func (s *shopper) step() {
 	case n < 75:
 		s.browse(key, t)
 	case n < 78:
-		s.holdAmidWrites(sc.key(fmt.Sprint("berth", s.next(&s.calls))))
+		s.holdAmidWrites(sc.key(fmt.Sprint(shopRow, "berth", s.next(&s.calls))))
 	case n < 93:
-		s.holdSeat(sc.key(fmt.Sprint("seat", int64(s.now()/seatLasts))))
+		s.holdSeat(sc.key(fmt.Sprint(shopRow, "seat", int64(s.now()/seatLasts))))
 	default:
-		c := s.begin(lease, sc.key("lease"))
+		c := s.begin(lease, sc.key(shopRow+"lease"))
 		s.decide(c, "SET", fmt.Sprint(c.ID), "NX", "GET", "PX", fmt.Sprint(int64(leaseTerm/1000)))
 	}
 }
@@ -100,9 +103,13 @@ func (s *session) abroad() *session {
 	return &branch
 }
 
-// A tally's note is an ordinary key with a size that it has had. An item's is written before the item is added.
-func noteKey(tally string) string          { return tally + ":note" }
-func itemKey(cart string, item ref) string { return fmt.Sprint(cart, ":", item) }
+// A tally's note is an ordinary key with a size that it has had. It is homed. An item's
+// is free, and is written before the item is added.
+func noteKey(tally string) string { return tally + ":note" }
+
+func itemKey(cart string, item ref) string {
+	return fmt.Sprint(strings.Replace(cart, shopRow, "item:", 1), ":", item)
+}
 
 func (s *shopper) add(key string, t tally) {
 	c, command := s.begin(addition, key), t.add

@@ -107,11 +107,11 @@ func (k kind) shops() bool {
 
 // decides reports whether the key's home answers, wherever that is at the time.
 func (k kind) decides() bool {
-	return slices.Contains([]kind{addition, repetition, look, hold, lease, release}, k)
+	return slices.Contains([]kind{addition, repetition, look, note, hold, lease, release}, k)
 }
 
 // timed reports whether the limit of a read holds.
-func (k kind) timed() bool { return k.reads() || k.shops() && !k.decides() && k != note }
+func (k kind) timed() bool { return k.reads() || k.shops() && !k.decides() }
 
 func (k kind) reads() bool  { return k == get || k == watch || k == readBack }
 func (k kind) writes() bool { return k == set || k == del || k == fill }
@@ -159,6 +159,9 @@ func (t try) span() span { return span{t.At, t.At + t.Took} }
 // retryable reports whether the call's last try may be cured by another.
 func (c *Call) retryable() bool {
 	word, _, _ := strings.Cut(c.last().Outcome, " ")
+	if c.Kind.shops() && strings.Contains(c.last().Outcome, "waypoint home set") { // see shopRow
+		return true
+	}
 	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY" || c.Plain && (word == "CLUSTERDOWN" || (word == "TIMEOUT" || word == "MASTERDOWN") && c.Kind.writes())
 }
 

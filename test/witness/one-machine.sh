@@ -73,7 +73,7 @@ while has_time; do
 	# The kinds of fault take turns, so that a short run has them all.
 	turn=$(((turn + 1) % 10))
 	# The shoppers' home moves meanwhile. The next move finishes one that a fault interrupts.
-	./waypoint home set --dir cluster witness: "${regions[turn % ${#regions[@]}]}" >>homes.log 2>&1 &
+	./waypoint home set --dir cluster witness:shop: "${regions[turn % ${#regions[@]}]}" >>homes.log 2>&1 &
 	move=$!
 	case $turn in
 	8) how=(--together) && strike restart 0 "${all[@]}" ;;

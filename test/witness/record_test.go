@@ -20,7 +20,7 @@ import (
 
 // recordCluster records a secure cluster of two regions, and judges the records. The
 // second recorder's host has a clock that is so far behind. The first one's is set
-// back by an hour during the load. One scope is declared before that, and one during it.
+// back by an hour during the load. One scope is declared before that, and one during it, as is the shoppers' home.
 func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	t.Helper()
 	dir := t.TempDir()
@@ -66,6 +66,9 @@ func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	}
 	recorders.Go(func() error {
 		time.Sleep(time.Until(time.Unix(base.Start, 0)))
+		if out, err := operate(t, base, "home", "set", "witness:"+shopRow, "us-west"); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
 		return declare(t, base, "late:", "us-west")
 	})
 	if err := recorders.Wait(); err != nil {
@@ -78,16 +81,17 @@ func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	return r
 }
 
+func operate(t *testing.T, c recordCommand, words ...string) ([]byte, error) {
+	words = append(words, "--cluster", c.Cluster, "--keys", c.Keys)
+	return exec.CommandContext(t.Context(), devtest.PlainBinary(t), words...).CombinedOutput()
+}
+
 // declare adds a scope, and tells the recorders.
 func declare(t *testing.T, c recordCommand, prefix, region string) error {
-	run := func(words ...string) ([]byte, error) {
-		words = append(words, "--cluster", c.Cluster, "--keys", c.Keys)
-		return exec.CommandContext(t.Context(), devtest.PlainBinary(t), words...).CombinedOutput()
-	}
-	if out, err := run("scope", "add", prefix, region); err != nil {
+	if out, err := operate(t, c, "scope", "add", prefix, region); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
-	list, err := run("scope", "list")
+	list, err := operate(t, c, "scope", "list")
 	return errors.Join(err, os.WriteFile(c.Scopes+".new", list, 0o600), os.Rename(c.Scopes+".new", c.Scopes))
 }
 

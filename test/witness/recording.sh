@@ -26,13 +26,16 @@ scope() {
 }
 
 # begin FLAG... starts a recorder for each region with the flags, and the bookings. It
-# declares scopes before they start, and one more under their load.
+# declares scopes before they start, and one more under their load, with the shoppers' home.
 begin() {
 	local i recorders=()
 	mapfile -t regions < <(jq -r '[.nodes[].region] | unique[]' "$cluster")
 	if [[ $SCOPES == yes ]]; then
 		scope one: "${regions[0]}"
-		((${#regions[@]} < 3)) || scope two: "${regions[1]},${regions[2]}"
+		if ((${#regions[@]} >= 3)); then
+			scope two: "${regions[1]},${regions[2]}"
+			./waypoint home set --cluster "$cluster" two:witness:shop: "${regions[1]}" >>homes.log
+		fi
 		recorders+=(--scopes scopes.txt)
 	fi
 	start=$(($(date +%s) + 3)) loads=()
@@ -45,6 +48,7 @@ begin() {
 	./waypoint bench --dir "$(dirname "$cluster")" --duration "${DURATION}s" --rate "$BENCH_RATE" --timeout 30s --verify >bench.txt 2>bench.log &
 	bench=$!
 	sleep 6
+	./waypoint home set --cluster "$cluster" witness:shop: "${regions[0]}" >>homes.log
 	[[ $SCOPES != yes ]] || scope late: "${regions[1]}"
 }
 

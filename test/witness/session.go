@@ -67,6 +67,9 @@ func (s *session) tokenToSend() string {
 // name keeps the keys of different runs apart.
 func (r *recorder) name(key string) string {
 	prefix, rest := splitKey(key)
+	if rest, shops := strings.CutPrefix(rest, shopRow); shops {
+		return fmt.Sprint(prefix, "witness:", shopRow, r.Start, ":", rest)
+	}
 	return fmt.Sprint(prefix, "witness:", r.Start, ":", rest)
 }
 
