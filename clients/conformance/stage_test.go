@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -89,7 +90,15 @@ func encode(cache []string, steps ...step) string {
 	return string(text)
 }
 
+// homes has, by prefix, what gives that a home once.
+var homes sync.Map
+
+// encode also gives the story's keys a home in the east, ahead of its first decision.
 func (s *stage) encode(cache []string, steps ...step) string {
+	if slices.ContainsFunc(steps, func(each step) bool { return each.Op == "decide" }) {
+		home, _ := homes.LoadOrStore(s.key(""), sync.OnceFunc(func() { s.cluster.Home("set", s.key(""), "us-east") }))
+		home.(func())()
+	}
 	return encode(slices.Concat(s.kind, cache), steps...)
 }
 

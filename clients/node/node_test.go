@@ -25,7 +25,7 @@ import (
 func TestNodePackage(t *testing.T) {
 	// The build is incremental, so it rewrites no file that other tests may be loading.
 	run(t, exec.Command("npm", "run", "prepare"))
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true, Homed: []string{""}})
 	cache := cluster.Client("us-west-2")
 	service := httptest.NewServer(wphttp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := copyKey(cache, r); err != nil {

@@ -15,7 +15,7 @@ func TestPythonPackage(t *testing.T) {
 	if err := errors.Join(secure.Create(keys), secure.SetUser(keys, "shop", []string{"cart:", "fare:"}, []string{"cart:"})); err != nil {
 		t.Fatal(err)
 	}
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{""}})
 	secured := devtest.Start(t, devtest.Options{Keys: keys, NoRace: true})
 	setup, err := json.Marshal(map[string]any{
 		"addrs": cluster.File().Addrs("us-east"), "pid": cluster.Node("us-east-1").PID,

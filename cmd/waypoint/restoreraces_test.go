@@ -77,7 +77,7 @@ func TestARestoreNamesTheValuesWhoseLoadsFoundNoRow(t *testing.T) {
 
 func TestARestoreNamesARowThatADecisionInAnotherRegionMissed(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{""}})
 	east, west := resptest.Dial(t, cluster.Node("us-east-1").Addr), resptest.Dial(t, cluster.Node("us-west-1").Addr)
 	client, file := caller{t: t, token: "new"}, fileOf(t, `{"key":"sold","value":"1000"}`, `{"key":"fare","value":"399"}`, `{"exported":2}`)
 	client.do(east, "INCR other")
@@ -97,7 +97,7 @@ func TestARestoreNamesARowThatADecisionInAnotherRegionMissed(t *testing.T) {
 
 func TestARestoreOutsideTheHomeDecidesNoKey(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{""}})
 	west, client := resptest.Dial(t, cluster.Node("us-west-1").Addr), caller{t: t, token: "new"}
 	for _, key := range []string{"code", "sold"} {
 		client.call(west, "WP.DEL", key, "TOKEN", "ID")
@@ -129,7 +129,7 @@ func TestARowThatHasExpiredHidesTheRowsThatItBeats(t *testing.T) {
 
 func TestATypedRowReplacesAnEarlierOneFromOutsideItsHome(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{""}})
 	var keys, rows []string
 	for i := range 40 {
 		keys = append(keys, fmt.Sprint("k", i))

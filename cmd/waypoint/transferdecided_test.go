@@ -61,7 +61,7 @@ func TestMigrationAndBackupKeepDecidedValues(t *testing.T) {
 func TestOverwriteTakesManyDecidedRowsFromAfarAndTheLastRowWins(t *testing.T) {
 	t.Parallel()
 	const keys, twice = 4000, 10
-	cluster, file := devtest.Start(t, devtest.Options{Regions: 3, NoRace: true}), filepath.Join(t.TempDir(), "backup.jsonl")
+	cluster, file := devtest.Start(t, devtest.Options{Regions: 3, NoRace: true, Homed: []string{""}}), filepath.Join(t.TempDir(), "backup.jsonl")
 	var rows []byte
 	for i := range keys {
 		rows = fmt.Appendf(rows, `{"key":"fare:%d","value":"455"}`+"\n"+`{"key":"hold:%[1]d","type":"string","value":"ann"}`+"\n", i)

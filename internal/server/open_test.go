@@ -32,7 +32,7 @@ func TestAFarPipelineThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
 	const ahead = 10
 	var fare string
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startVirtual(t)
+		cluster := startVirtual(t, "")
 		first, second := cluster.talkTo(farRegion), cluster.talkTo(farRegion)
 		var input []byte
 		for i := range ahead {
@@ -56,7 +56,7 @@ func TestUnreadRepliesOfWritesWithoutAnIDKeepToTheirBound(t *testing.T) {
 	const valueBytes, bound = 1 << 19, maxUnreadBytes + windowBytes
 	var unread int64
 	synctest.Test(t, func(t *testing.T) {
-		cluster := startVirtual(t)
+		cluster := startVirtual(t, "")
 		cluster.talkTo(homeRegion).Expect("SET page "+strings.Repeat("p", valueBytes), "+OK")
 		server := cluster.servers[homeRegion]
 		ours, theirs := net.Pipe()
@@ -73,7 +73,7 @@ func TestUnreadRepliesOfWritesWithoutAnIDKeepToTheirBound(t *testing.T) {
 func TestADecisionChangesTheTTLOfAnyValueThatSetStored(t *testing.T) {
 	var got string
 	synctest.Test(t, func(t *testing.T) {
-		conn := startVirtual(t).talkTo(homeRegion)
+		conn := startVirtual(t, "").talkTo(homeRegion)
 		expire := func(size int) string {
 			conn.Expect("SET page "+strings.Repeat("p", size)+" EX 60", "+OK")
 			return resptest.Text(conn.Do("EXPIRE", "page", "600", "GT"))

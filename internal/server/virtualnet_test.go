@@ -40,8 +40,8 @@ type virtualCluster struct {
 	linked context.Context
 }
 
-// startVirtual returns once every Host serves. Call it in a bubble.
-func startVirtual(t *testing.T) *virtualCluster {
+// startVirtual returns once every Host serves. Some prefixes get the first region for a home. Call it in a bubble.
+func startVirtual(t *testing.T, homed ...string) *virtualCluster {
 	c := &virtualCluster{t: t, all: map[string]*Server{}, listeners: map[string]*pipeListener{}}
 	c.linked, c.sever = context.WithCancel(context.Background())
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
@@ -55,6 +55,9 @@ func startVirtual(t *testing.T) *virtualCluster {
 		}
 		region.Groups = testutil.Must(topology.Place(region.Nodes, cluster.Shards))
 		cluster.Regions[r] = region
+	}
+	for _, prefix := range homed {
+		cluster.Scopes = testutil.Must(cluster.Scopes.ProposeHomes(topology.HomeChange{Do: topology.SetHome, Prefix: prefix}, cluster)).CommitHomes()
 	}
 	var hosts []*host.Host
 	for r := range c.servers {
