@@ -63,7 +63,7 @@ func TestNoReaderSeesPartOfADeleteOfSeveralKeys(t *testing.T) {
 }
 
 // Each region must answer without the other, as in a cut. See journal/bugs/recovery/what-a-delete-counts.md.
-func TestOnlyOneOfTwoDeletesCountsAKey(t *testing.T) {
+func TestOnlyOneOfTwoDeletesCountsAFreeKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startVirtual(t)
 		near, far, del := c.connect(0), c.connect(1), []string{"DEL", "job"}

@@ -17,15 +17,16 @@ import (
 
 // In virtual time nothing stalls. So these clients keep their defaults, and get no second try.
 
+func (c *virtualCluster) dialServer(_ context.Context, _, addr string) (net.Conn, error) {
+	ours, theirs := c.pipe(false)
+	c.all[addr].admit(theirs, 0)
+	return ours, nil
+}
+
 // clients returns one for each node, in the order of the regions. None may be refused, or fall back.
 func (c *virtualCluster) clients() (caches []*client.Client) {
-	dial := func(_ context.Context, _, addr string) (net.Conn, error) {
-		ours, theirs := c.pipe(false)
-		c.all[addr].admit(theirs, 0)
-		return ours, nil
-	}
 	for _, addr := range slices.Sorted(maps.Keys(c.all)) {
-		cache, err := client.Dial(c.t.Context(), client.Options{Addrs: []string{addr}, DialContext: dial})
+		cache, err := client.Dial(c.t.Context(), client.Options{Addrs: []string{addr}, DialContext: c.dialServer})
 		testutil.NoError(c.t, err)
 		c.t.Cleanup(func() {
 			if stats := cache.Stats(); stats.Retries != 0 || stats.Fallbacks != 0 {

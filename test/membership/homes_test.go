@@ -94,3 +94,23 @@ func TestACounterWhoseHomeIsGoneWaitsForTheOperator(t *testing.T) {
 		t.Errorf("got %d, %v", count, err)
 	}
 }
+
+func TestASecondRegionNeedsAChoiceOnceThereAreDecisions(t *testing.T) {
+	r := small(t, 2)
+	r.run("region", "retire", "us-west")
+	cache := r.Client("us-east-1")
+	if count, err := r.increment(cache, giveUpAfter); count != 1 || err != nil {
+		t.Fatalf("in one region, got %d, %v", count, err)
+	}
+	r.serve("eu-west", 1, 3)
+	r.refuses("--homed", "region", "add", "eu-west")
+	r.run("home", "set", "count:", "us-east")
+	r.run("region", "add", "eu-west", "--free")
+	if count, err := r.increment(cache, giveUpAfter); count != 2 || err != nil {
+		t.Errorf("in two, got %d, %v", count, err)
+	}
+	r.run("home", "free", counter)
+	if _, err := r.increment(cache, giveUpAfter); err == nil || !strings.Contains(err.Error(), "waypoint home set") {
+		t.Errorf("on a free key, got %v", err)
+	}
+}
