@@ -95,7 +95,7 @@ var homes sync.Map
 
 // encode also gives the story's keys a home in the east, ahead of its first decision.
 func (s *stage) encode(cache []string, steps ...step) string {
-	if slices.ContainsFunc(steps, func(each step) bool { return each.Op == "decide" }) {
+	if s.cluster != nil && slices.ContainsFunc(steps, func(each step) bool { return each.Op == "decide" }) {
 		home, _ := homes.LoadOrStore(s.key(""), sync.OnceFunc(func() { s.cluster.Home("set", s.key(""), "us-east") }))
 		home.(func())()
 	}

@@ -23,6 +23,7 @@ func TestAMigrationNamesEveryKeyOnWhichTheCachesDoNotAgree(t *testing.T) {
 	t.Parallel()
 	const keysPerSeed, seeds = 40, 2
 	b := startBothCaches(t, 2)
+	wantOutput(t, "", "home", "set", "0:", "us-east", "--dir", b.cluster.Dir())
 	wantOutput(t, "", "home", "set", "1:", "us-west", "--dir", b.cluster.Dir())
 	for seed := range uint64(seeds) {
 		r := rand.New(rand.NewPCG(seed, 0))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
@@ -78,21 +77,22 @@ func TestARestoreNamesTheValuesWhoseLoadsFoundNoRow(t *testing.T) {
 func TestARestoreNamesARowThatADecisionInAnotherRegionMissed(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{""}})
-	east, west := resptest.Dial(t, cluster.Node("us-east-1").Addr), resptest.Dial(t, cluster.Node("us-west-1").Addr)
+	east := resptest.Dial(t, cluster.Node("us-east-1").Addr)
 	client, file := caller{t: t, token: "new"}, fileOf(t, `{"key":"sold","value":"1000"}`, `{"key":"fare","value":"399"}`, `{"exported":2}`)
-	client.do(east, "INCR other")
-	cluster.Fault("cut us-west")
 	client.do(east, "INCR sold")
-	var importer sync.WaitGroup
-	defer importer.Wait()
-	importer.Go(func() {
-		out, err := waypoint(t, "import", "--dir", cluster.Dir(), "--region", "us-west", file)
-		if err == nil || !strings.Contains(out, `differs: "sold"`) || strings.Contains(out, `differs: "fare"`) {
-			t.Errorf("the import gave %v:\n%s", err, out)
-		}
-	})
-	testutil.Eventually(t, "the row is stored", func() bool { return resptest.Text(west.Do("GET", "sold")) == "$1000" })
-	cluster.Fault("heal")
+	out, err := waypoint(t, "import", "--dir", cluster.Dir(), "--region", "us-west", file)
+	if err == nil || !strings.Contains(out, `differs: "sold"`) || strings.Contains(out, `differs: "fare"`) {
+		t.Errorf("the import gave %v:\n%s", err, out)
+	}
+}
+
+func TestAnImportSaysWhichPrefixNeedsAHome(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true})
+	file := fileOf(t, `{"key":"sold:7","type":"string","value":"7"}`, `{"exported":1}`)
+	wantFailure(t, `waypoint home set "sold:" us-east`, "import", "--dir", cluster.Dir(), file)
+	cluster.Home("set", "sold:", "us-east")
+	wantOutput(t, "1 cached", "import", "--dir", cluster.Dir(), file)
 }
 
 func TestARestoreOutsideTheHomeDecidesNoKey(t *testing.T) {
