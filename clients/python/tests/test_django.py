@@ -470,7 +470,7 @@ def test_constant_waits_for_its_home_only_if_no_fill_can_store_it(
 def test_callables_result_is_stored_after_a_counter_has_ended(cluster: Cluster) -> None:
     with override_settings(CACHES={"default": {"BACKEND": BACKEND, "LOCATION": cluster.addrs}}), Session():
         cache = caches["default"]
-        assert cache.add("views again", 1) and cache.touch("views again", 0)
+        assert cache.add("views again", 1) and cache.client.do(cache.make_key("views again"), "DEL")
         assert (cache.get_or_set("views again", lambda: 5), cache.incr("views again")) == (5, 6)
 
 

@@ -21,7 +21,9 @@ func (w *world) startHomes() {
 	}
 	var prefixes []string
 	if !w.squeezes { // the fillers' IDs would lapse on their way, in a run with a short Grace
-		prefixes = append(prefixes, "")
+		if prefixes = append(prefixes, ""); w.percent(15) {
+			w.changeHomes(w.someHome(""))
+		}
 	}
 	for k := range w.keys {
 		prefixes = append(prefixes, w.keys[k].prefix())

@@ -228,3 +228,11 @@ func TestHomesLetAPlainAtomicWriteBeatItsFreeKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestHomesLeavePinsInTheirOwnRegion(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
+		defer w.cutBetween(w.regions[0], w.regions[1])()
+		w.runFor(second)
+		w.insist(w.regions[1][0], gateway.Op{Kind: gateway.Pin})
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -14,7 +13,7 @@ import (
 // takes reports whether this region may log a write of a key now.
 func (s *decisions) takes(key []byte) bool {
 	home, homed := s.env.Scopes.WrittenIn(key)
-	if !homed || keyspace.Reserved(key) {
+	if !homed {
 		return true
 	}
 	moved := s.env.Scopes.Moved(key)

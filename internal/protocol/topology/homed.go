@@ -3,6 +3,7 @@ package topology
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -34,9 +35,9 @@ const (
 // HasHomes reports whether the table has any rule. If not, every region that holds a key may write it.
 func (s *Scopes) HasHomes() bool { return s != nil && (len(s.Homes.List) > 0 || s.NextHomes != nil) }
 
-// WrittenIn returns the only region that may write a key, if a rule says so.
+// WrittenIn returns the only region that may write a key, if a rule says so. None does of a reserved key, such as a pin's.
 func (s *Scopes) WrittenIn(key []byte) (r stamp.Region, homed bool) {
-	if !s.HasHomes() {
+	if !s.HasHomes() || keyspace.Reserved(key) {
 		return 0, false
 	}
 	set := s.Of(key)
