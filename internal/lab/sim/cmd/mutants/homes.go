@@ -11,7 +11,6 @@ const (
 // homeMutants break the rule that a key is homed or free; see topology.Mode.
 var homeMutants = []mutant{
 	{"decideFreeKeys", homedKeys, "return rule.Mode == Homed\n\t}", "return true\n\t}"},
-	{"freeAtOnce", homedKeys, "if !m.Homed(rule) || !s.MovingHomes() {", "if true {"},
 	{"homePins", homedKeys, " || keyspace.Reserved(key) {", " || false && keyspace.Reserved(key) {"},
 	{"writeAnywhere", homedReplica, "return home == s.home && (", "return home != s.home || ("},
 	{"writeBeforeRelease", homedReplica, "(moved == nil ||", "(true || moved == nil ||"},

@@ -32,7 +32,7 @@ var mutants = []mutant{
 	{"receiptsFirst", turn, logsAll, "defer " + logsAll},
 	{"noOverlay", cell, "own != nil && mvcc.Beats", "false && mvcc.Beats"},
 
-	{"answerAlone", batch, "if c.writes {\n\t\tkept", "if changed {\n\t\tkept"},
+	{"answerAlone", batch, "if c.writes && !d.addReceipt(", "if changed && !d.addReceipt("},
 	{"shortReceipts", decider, "d.Env.Now-d.Env.Tuning.Grace,", "d.Env.Now-d.Env.Tuning.Grace/8,"},
 	{"noAgeLimit", batch, "max(b.Time-d.Env.Tuning.Grace, title.firstID)", "title.firstID"},
 	{"answerInsecure", replica, "if s.exposure.secure(shown) {", "if true {"},
@@ -43,7 +43,7 @@ var mutants = []mutant{
 
 	{"timeGoesBack", batch, "max(b.Time, d.Replica.Clock())", "d.Env.Now"},
 	{"pastGoesBack", turn, "!d.Replica.Reflects(&past) ||", ""},
-	{"noClockWait", batch, "; ahead > 0 {", "; false {"},
+	{"noClockWait", batch, "; ahead > 0 &&", "; false &&"},
 
 	{"freshVersion", place, "lift := b.Since - grace + 1", "lift := b.Time"},
 	{"highLift", place, "lift := b.Since - grace + 1", "lift := b.Since - grace/2"},

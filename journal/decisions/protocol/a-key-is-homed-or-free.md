@@ -1,0 +1,67 @@
+# A key is either homed or free
+
+- About: every write of a key that takes decisions is made in its home, behind a fence
+- State: open
+- Test: `TestHomesAreEnforcedByReplicas`
+
+## The problem
+
+A key had two ways to be written. A `SET` or `DEL` was made in the caller's region, and a decision in the key's home. For the time that a write takes to cross, neither knew of the other, and versions chose the winner afterwards. [Overruling and mends](../../bugs/recovery/blind-writes-against-decisions.md) made that choice less surprising, but could not make it right. A counter that was reset with `DEL` in one region and then counted in another lost 20 increments of 20, with no fault. Two regions both took one one-time code.
+
+Sending such writes to the home had been rejected, because no region knows of a key's first decision. That holds only if nodes find out key by key.
+
+## The rule
+
+A prefix is declared **homed** or **free**, in the table that already held homes. Every write of a homed key is made in its home. A free key is written anywhere and takes no decision. A key with no rule is homed if only one region keeps it, so a cluster of one region declares nothing.
+
+A rule has a mode and not a flag, which leaves room for a home in each region.
+
+As a stand-in, `SET` and `DEL` were first sent through `WP.DO`. Four of the known crossings had each gone wrong 20 times of 20, and through the home never. That delete took 102 ms from eu-west in place of 21 ms, and got `TRYAGAIN` in a cut.
+
+| option | why not |
+| --- | --- |
+| Every write of a homed key is a decision. | A cluster of one region would pay Paxos for each `SET`, and homed keys would take no fills, large values or atomic writes. |
+| Chosen: it is an ordinary write, made in the home. | |
+
+A far write takes all its rounds in the home, as a scope's far write does. Its caller's region also keeps the key, so the answer waits until that region shows the write. An atomic write with keys of two homes is refused. One with homed and free keys is made in the home, and a plain one first learns the free keys' versions in its own region, so that it beats what that region has acknowledged.
+
+Reserved keys, such as pins, are never homed. The Python suite found that a rule for `""` had sent pins to the home.
+
+## The fence
+
+Gateways route by the table, but replicas enforce it: they refuse a proposal for a key that is homed elsewhere. So a node with an old table can only be refused. A commit of what was proposed earlier is allowed.
+
+Before its first decision under a new rule, the home's node polls every region, as `WP.SYNC ALL` does. A link carries the table ahead of the poll, so each replica that answers already refuses the prefix, and its answer covers all that it took before. Two replicas of three are enough, since an acknowledged write is on two. The third drops its waiting writers when it hears the table. The decision depends on the poll's result, and records in its batch that the fence is passed, so no restart polls again or decides without it. In a cut, the first decision waits, and so does `home set`.
+
+After a move, the new home takes no write until it has the old home's release.
+
+| option | why not |
+| --- | --- |
+| Every free region writes a release, as an old home does. | It needs a record for each shard and region, and a decider where nothing is decided. |
+| Wait for all three replicas. | One node that is down would block a declaration. |
+| The command writes the fence's times into the table. | It needs another change of the table, and a command that is interrupted leaves a home that never decides. |
+
+## What DEL counts
+
+A plain `DEL` used to count by a read before its write, so two callers could both get 1. For a homed key, the decider now counts, in order with the key's decisions, and publishes an ordinary tombstone.
+
+| option | why not |
+| --- | --- |
+| `DEL` is a decision. | Its tombstone would block later fills, have too low a version, and be refused by a halted shard. |
+| The decider only keeps a claim, and the gateway deletes. | A decision could come between the claim and the delete. |
+
+`SET` does not pass the decider. So a `DEL` that finds no key may answer 0 and still erase a `SET` that was under way. The count is also the old, inexact one for free keys, in a `MULTI` with other writes, behind 64 pipelined writes, and on a halted or full shard.
+
+## What is left
+
+Waiting deletes are gone. **Overruling and mends stay.** Inside the home, three kinds of write can still cross a decision for a moment: a message's write, whose version was fixed earlier; a change of TTL, which names the value that it read; and a delete that arrives late. Sending them through the decider would slow `EXPIRE` and messages in every cluster of one region, and fails for large values. Writes that were under way at an upgrade need the same rules. The stories that cross regions on purpose now run with the simulator's `OverlookHomes`.
+
+A write that got no answer can still land after a later decision.
+
+A far region learns of a homed write that it has acknowledged by an announcement, which replicas keep only in memory. If two of them restart, a plain read there can miss the write until it arrives.
+
+## Checks
+
+`simulate -homes` sets, moves and frees prefixes under faults, among every kind of write on the same keys. Its oracle demands that a decision sees every write that was acknowledged before it, in any region, and that no two deletes count one value. `mutants homes` breaks the rule in each of its parts.
+
+The sweeps found three faults before the rule was released: a counted delete fell back to a replica that was not serving, a delete that yielded was counted twice, and marks that were sent again piled up.
