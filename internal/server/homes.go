@@ -25,7 +25,7 @@ func (c *plainSession) countsInTurn() bool {
 // retimesFreeKey reports whether WP.DO's command only changes the TTL of a free key, and makes an ordinary change of r if so.
 func (c *conn) retimesFreeKey(r *request, key, name []byte, args [][]byte) (bool, error) {
 	expires := is(name, "PEXPIRE") || is(name, "EXPIRE") || is(name, "PEXPIREAT") || is(name, "EXPIREAT")
-	if !(expires && len(args) == 1 || is(name, "PERSIST") && len(args) == 0) || c.isHomed(key) {
+	if changesTTL := expires && len(args) == 1 || is(name, "PERSIST") && len(args) == 0; !changesTTL || c.isHomed(key) {
 		return false, nil
 	}
 	life, err := parseExpire(append([][]byte{name, key}, args...))
