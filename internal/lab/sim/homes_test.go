@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -136,6 +137,38 @@ func TestHomesAreNotPassedByAWriteThatWasLoggedBefore(t *testing.T) {
 			w.expectReply(home, w.seatDecision("GET"), "5")
 		}
 	})
+}
+
+// The write's node pauses at each point of its work, and so once between its marks and its commit.
+func TestHomesAreNotPassedByAnAtomicWriteThatWasMarkedBefore(t *testing.T) {
+	for steps := 20; steps < 80; steps += 8 {
+		t.Run(strconv.Itoa(steps), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 4}, func(p *plan) { p.tuning.WriteWait = second }, func(w *world) {
+				home, late := w.regions[0][0], w.regions[1][3]
+				w.runFor(second)
+				w.withhold(late)
+				var set *gateway.Op
+				op := w.seatOp(gateway.Atomic, nil)
+				op.Changes = []gateway.Change{{Key: seat, Value: []byte("5")}, {Key: []byte("cart"), Value: []byte("5")}}
+				op.Done = func(op *gateway.Op) { set = op }
+				late.submit(&op)
+				left := steps
+				w.stepUntil("some steps", func() bool { left--; return left < 0 })
+				late.pause()
+				w.changeHomes(seatAt(0))
+				w.teach(w.machines[:6]...)
+				w.attempt(home, w.seatDecision("GET"))
+				for _, p := range pipesBetween(w.regions[1], w.regions[0]) {
+					p.lag += 60 * ms
+					defer func() { p.lag -= 60 * ms }()
+				}
+				late.resume()
+				if w.stepUntil("an answer", func() bool { return set != nil }); set.Err == nil {
+					w.expectReply(home, w.seatDecision("GET"), "5")
+				}
+			})
+		})
+	}
 }
 
 func TestHomesTakeNoWriteWhileTheLastMayStillDecide(t *testing.T) {
