@@ -96,8 +96,7 @@ func TestACounterWhoseHomeIsGoneWaitsForTheOperator(t *testing.T) {
 }
 
 func TestASecondRegionNeedsAChoiceOnceThereAreDecisions(t *testing.T) {
-	r := small(t, 2)
-	r.run("region", "retire", "us-west")
+	r := small(t, 1)
 	cache := r.Client("us-east-1")
 	if count, err := r.increment(cache, giveUpAfter); count != 1 || err != nil {
 		t.Fatalf("in one region, got %d, %v", count, err)

@@ -54,6 +54,7 @@ func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			program, fault, _ := strings.Cut(name, " ")
 			r := start(t, 3)
+			r.Home("set", "s", home) // the counters begin with "sold:" and "seats:"
 			victim := r.Node("us-east-1")
 			in, lines := runPython(t, "testdata/cluster_"+program+".py", victim.Addr)
 			worksUntil := func(what string, usesVictim bool) {
@@ -79,6 +80,7 @@ func TestRedisPyPipelinesLeaveANodeAndCountOnce(t *testing.T) {
 
 func TestPipelinesOfRedisPyWithNoNameCountOnce(t *testing.T) {
 	r := start(t, 3)
+	r.Home("set", "sold:", home)
 	victim := r.Node("us-east-1")
 	in, lines := runPython(t, "testdata/cluster_pipelines.py", victim.Addr, "unnamed")
 	counts := func(outcome string) bool {
