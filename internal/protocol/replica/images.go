@@ -191,7 +191,8 @@ func (s *intake) putScanned(records []wire.KeyRecord, keys int) (lacked []wire.K
 		s.env.Arenas[s.arena].Fill()
 	}
 	for i := range records {
-		r, lacks := &records[i], false
+		var lacks bool
+		r := &records[i]
 		if roomy {
 			s.decisions.noteCrossing(r.Key, &r.Record, nil)
 			s.tally.now = max(s.tally.now, mvcc.Reached(&r.Record))

@@ -79,7 +79,7 @@ func (w *Writer) transfer() error {
 // Finish makes the image survive a loss of power, and returns its Sum.
 func (w *Writer) Finish() (sum uint64, err error) {
 	w.filling = append(w.filling, make([]byte, alignUp(len(w.filling))-len(w.filling))...)
-	_ = w.transfer() //nolint:errcheck // the next line has its error too
+	_ = w.transfer() // the next line has its error too
 	if err = <-w.written; err == nil {
 		err = sysio.Sync(w.file, w.offset)
 	}
@@ -91,8 +91,7 @@ func (w *Writer) Finish() (sum uint64, err error) {
 
 // Abandon deletes the image.
 func (w *Writer) Abandon() error {
-	<-w.written
-	return errors.Join(w.close(), w.dir.Remove(w.name))
+	return errors.Join(<-w.written, w.close(), w.dir.Remove(w.name))
 }
 
 func (w *Writer) close() error {
