@@ -1,0 +1,59 @@
+# Copies in bulk
+
+- About: a rebuild at the disk's speed, paced by the delay of calls and of syncs
+- State: open
+- Test: `TestCopiesSpeedUpUntilTheyDelayCalls`, `TestACopyInBulkYieldsToTheSyncsThatCallsWaitFor`, `TestImagesOfASlowDiskHoldACopyBack`
+
+## The problem
+
+At a58caa59 a rebuild of 8.6 GB began at 24 MB/s and levelled off near 125, while a source spent 0.1 cores on it. It took 85 s. With every limit lifted it took 40, and one thread was always busy. [Images](../storage/images.md) removed that second bound.
+
+A prototype sent the records on a connection of their own, with no pacing. Three nodes and their load shared five cores, and each row is one run.
+
+| rebuild of 8.6 GB under load | seconds | booking p99 of the median second, ms | longest read, ms |
+| --- | --- | --- | --- |
+| healthy; one node down | | about 20; 37 | 23 |
+| a58caa59 | 85 | 136 | 171 |
+| a58caa59 with no limits | 40 | 110 | 159 |
+| the prototype, capped at 300 MB/s | 28 | 114 | 120 |
+| the prototype | 13.4; 11.9 | 453; 420 | 104; 134 |
+
+## The design
+
+A copy that has begun an image is **in bulk**. Its steps are 128 KiB in place of 32, and it asks for up to 4 MiB at once, or 32 MiB from another region. It waits while 64 MiB, or 2% of the memory limit, have yet to reach the disk.
+
+Beside its old share, it gets a rate that the source **earns**. That starts after one second, since a crowd tends to come first. It rises e-fold in 300 ms, up to twice what copies use, and falls e-fold in 100 ms while any of these holds:
+
+- The source's calls take 1.25 times as long as before the copy, and 0.25 ms more.
+- Work at the copier queues for that long. Each request says so, since a new node has no "before" of its own.
+- The syncs that calls wait for take 1.5 times as long as in the copy's first second, and 0.25 ms more.
+
+## Each step's gain
+
+Three nodes of 3.3 GB had four cores each and one disk, under 21,900 checked operations and 10,500 overwrites a second. The builds ran in turn, without PGO. The p99 is the booking's, of the median second.
+
+| build | seconds | p99, ms | p99 with the node down, ms |
+| --- | --- | --- | --- |
+| images, with the old pacing | 20.1; 17.2; 17.2 | 32; 27; 33 | 32; 21; 24 |
+| in bulk, by the delay of calls, and with more checkpoints | 6.1; 6.8; 10.7 | 79; 57; 444 | 25; 602; 545 |
+| the same again, beside the next | 7.0; 6.6; 6.5 | 104; 144; 53 | 367; 27; 305 |
+| **by the delay of syncs too** | 6.8; 18.4; 6.3 | 52; 59; 42 | 48; 24; 23 |
+
+The sources were compacting their journals in all but the first row. In the run of 18.4 s, the copy fell to 50 MB/s for twelve seconds, and the p99 stayed near 60 ms meanwhile: so something else had slowed the disk.
+
+## Wrong guesses
+
+- **The delay of calls was taken to cover a slow disk.** It counts only calls that go to other nodes, and three nodes hold every key themselves. With a replica away, each write waits for a sync, and nothing measured that.
+- **The copier first asked for bulk only while it had processors to spare.** A machine in rounds then never got it, which is every machine at peak.
+
+## No connection of its own
+
+The steps stay on the ordinary link, which lets at most 512 KiB of them stand ahead of a call. Two sources then fed about 780 MB/s, on a disk that writes about 1.1 GB/s. A second connection would need its own dictionaries, mixed prefixes and order against the link's messages, and between regions it would lose the trunk's warm connections. It was not built.
+
+It may yet pay where a round trip is 1 ms or more, with TLS, or where a copy takes a link away from the relay. None of those has been measured.
+
+## What is left
+
+- An active replica's copy is never in bulk, since it shows its records at once. So a node that was paused or cut off, and not restarted, still gets 128 MiB a second from each source.
+- A new region's founder copies from afar, and its peers only then copy from it.
+- A copy that is broken off begins its shard again.
