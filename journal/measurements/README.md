@@ -2,7 +2,7 @@
 
 # Measurements
 
-11 entries of [the journal](../README.md).
+13 entries of [the journal](../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -14,6 +14,8 @@
 | [Resting: slower ticks for an idle cluster](resting.md) | slower ticks for an idle cluster, and why they were left out | open |
 | [Six hundred nodes](six-hundred-nodes.md) | what ran out first | current |
 | [The main job on sixty machines](the-main-job-on-sixty-machines.md) | bookings on 600 nodes, against 6069996 | open |
+| [The short path on sixty machines](the-short-path-on-sixty-machines.md) | the main job at full size, in turn with a58caa59 and the bare cluster, and where its time goes | open |
 | [Setting up Valkey as the peer](valkey-tuning.md) | setting Valkey up fairly | current |
+| [What limits plain pipelines](what-limits-plain-pipelines.md) | why pipelined `SET`s and `DEL`s stay below Valkey's rate, and what was tried | open |
 | [What the fixes of decisions cost](what-the-fixes-of-decisions-cost.md) | bookings and counters, against 2ca5181a | current |
 | [Where the time goes](where-the-time-goes.md) | each phase of the main job beside its limit, and the loads that it handles worst | open |

@@ -41,7 +41,7 @@
 | [A new region copied one that evicts](a-region-copied-from-one-that-evicts.md) | values that a new region lacked | fixed |
 | [A region that returned in parts had others refuse their sessions](a-region-that-returns-in-parts.md) | a cut that rested in an outage | fixed |
 | [A replacement was ready before it held anything](a-replacement-that-was-ready.md) | `/readyz` on a node that held nothing | fixed |
-| [A gRPC request that left after its token](a-request-behind-its-token.md) | a gRPC request that missed a write | fixed in part |
+| [A gRPC request that left after its token](a-request-behind-its-token.md) | a gRPC request that missed a write | fixed; the rest by [writes that follow their token](../../decisions/clients/writes-that-follow-their-token.md) |
 | [A broken stream looked whole under gunicorn with uvloop](a-reset-that-uvloop-put-off.md) | a broken stream that looked whole | fixed |
 | [A restart into an earlier release stopped every node](a-restart-that-went-back.md) | a restart into an earlier release stopped every node | fixed |
 | [A restore beside clients lost values, and succeeded](a-restore-beside-loads.md) | values that a restore lost, though it succeeded | fixed |
@@ -78,7 +78,7 @@
 | [A recovery first has other regions bar old IDs](barring-old-ids.md) | what other regions promise before a recovery hides values | fixed |
 | [When a blind write counts as made](blind-writes-against-decisions.md) | late and crossing writes that erased decisions, and retries that were refused for good | fixed, but for a late commit; one part cannot be |
 | [An inquest overlooked writes that had come with a copy](dependents-that-came-with-a-copy.md) | an inquest overlooked the writes of rebuilt nodes | fixed |
-| [Echo's error handler, behind its Gzip](echos-error-handler.md) | a write that Echo's error handler makes after the middleware has returned | open |
+| [Echo's error handler, behind its Gzip](echos-error-handler.md) | a write that Echo's error handler makes after the middleware has returned | fixed; the rest by [writes that follow their token](../../decisions/clients/writes-that-follow-their-token.md) |
 | [Writes that were hidden after a failover](failing-over-from-a-scopes-region.md) | writes that were hidden after a failover | open |
 | [Writes after a failover to a scope's other region were dropped](failing-over-within-a-scope.md) | writes that were dropped after a failover to the scope's other region | fixed |
 | [Sessions that could write nothing after a far call](far-callers-that-could-write-nothing.md) | sessions stranded by a cut just after a far call | open |

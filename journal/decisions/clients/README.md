@@ -2,10 +2,11 @@
 
 # Decisions: clients
 
-22 entries of [the journal](../../README.md).
+24 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
+| [A lone call wakes fewer threads](a-lone-call.md) | what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved | open |
 | [Routing and connections in the client](client-connections.md) | routing, and sharing connections | current |
 | [Leaving a silent server](client-failover.md) | leaving a silent server | replaced by [go-client-silence](go-client-silence.md) |
 | [A browser's token in cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
@@ -28,3 +29,4 @@
 | [A token is joined, never replaced](tokens-on-the-way.md) | carrying the token through proxies and middleware | replaced in part by [streams-by-marks](streams-by-marks.md) |
 | [Several clusters in one token](two-clusters.md) | several clusters in one token | current, but [only with an option](../../bugs/clients/the-wrong-cluster.md) |
 | [The client's clock, and when a write takes a new ID](write-ids.md) | the client's clock, and when a write takes a new ID | current, but [an ID that may have landed stays](../../bugs/clients/unseen-suspensions.md) |
+| [Writes that follow their token](writes-that-follow-their-token.md) | a write between a response's token and its leaving, and between a gRPC call's token and its request | current |

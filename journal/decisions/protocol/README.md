@@ -2,12 +2,14 @@
 
 # Decisions: the protocol and tokens
 
-17 entries of [the journal](../../README.md).
+19 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A barrier for streams](a-barrier-for-streams.md) | marks, polls and pins, and their cost | current |
 | [A gateway of commands](a-gateway-of-commands.md) | calls apart from replicas, and a state machine for each command | current |
+| [A hot key's writes are pooled](a-hot-keys-writes-are-pooled.md) | a coordinator logs only the highest of the writes of one key that arrive together | current |
+| [A key is either homed or free](a-key-is-homed-or-free.md) | every write of a key that takes decisions is made in its home, behind a fence | open |
 | [A replica in parts](a-replica-in-parts.md) | recovery behind one check, and a read rule for outsiders | current |
 | [Cluster time under queues](clock-under-queues.md) | keeping cluster time while links queue | current |
 | [Commands on one key](commands-on-one-key.md) | Redis's commands as pure functions, and the stored form of collections | current |

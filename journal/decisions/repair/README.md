@@ -2,7 +2,7 @@
 
 # Decisions: links and repair
 
-21 entries of [the journal](../../README.md).
+22 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -10,6 +10,7 @@
 | [A trunk's acknowledgements ride with its data](acknowledging-with-data.md) | fewer packets between regions, and what idle lanes cost | current |
 | [Slowing writers to the pace of other regions](back-pressure.md) | holding writers to the pace of other regions | open |
 | [Compacted backlogs without poisoning sessions](compacted-backlogs.md) | leaving replaced versions out of a backlog | current |
+| [Copies in bulk](copies-in-bulk.md) | a rebuild at the disk's speed, paced by the delay of calls and of syncs | open |
 | [Handing a copy over to the stream](copy-handover.md) | ending a copy under steady writes | current |
 | [Expired keys in a copy](expired-keys-in-a-copy.md) | a copy that overfilled a node | current |
 | [Spreading a recovery's first flight](first-flight.md) | fitting a recovery into a router's short queue | open |

@@ -2,13 +2,16 @@
 
 # Decisions: speed and overload
 
-30 entries of [the journal](../../README.md).
+37 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A crowd of new connections](a-crowd-of-new-connections.md) | thousands connect to a new process | open |
+| [A preload keeps a fixed number of writes in flight](a-fixed-window-for-preloads.md) | why loading 20 million keys took 362 s, and takes 67 | current |
+| [A short path for writes](a-short-path-for-writes.md) | the usual write from the client to its coordinator's log, and back | current |
 | [A node that stutters or crawls](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
 | [A sudden peak collapsed a region](a-sudden-peak.md) | a collapse that the gate cannot see; the lobby, the budget for resends, and when to leave a relay | open |
+| [A generator that is behind makes no goroutine for an arrival](arrivals-wait-in-line.md) | why a starved generator spent up to 16 times as much on an operation | current |
 | [Calls in vain give way](calls-in-vain-give-way.md) | sound calls beside a flood of refusals | current |
 | [A fifth less CPU for an operation](cheaper-operations.md) | a fifth less CPU an operation, and why not half | open |
 | [A node with cold caches waits for page tables](cold-caches.md) | nodes that wake seldom | current |
@@ -20,19 +23,23 @@
 | [A gate for busy machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
 | [Hedging only round silence](hedging-only-round-silence.md) | when a node hedges, and when it waits | current |
 | [The shell around the state machine](host-and-connections.md) | the shell around the state machine | current |
+| [Reads of a hot key share an ask](hot-reads.md) | reads of one key that meet in a frame share it, and a window bounds the frames | current |
 | [How links batch](how-links-batch.md) | batching messages between nodes | current |
 | [The nearest server, with many nodes on a host](nearest-on-shared-hosts.md) | forwarding with many nodes on a machine | replaced by [one-link-for-a-machine](one-link-for-a-machine.md) |
 | [One link for a machine](one-link-for-a-machine.md) | the relay, and rounds of the machine | current |
 | [What fills a machine's only node](one-node-on-a-machine.md) | why a lone node that forwards fills first | open |
 | [One thread until it is busy](one-thread-until-busy.md) | how many threads a node uses | current |
+| [Trying a slow replica with pings](pings-for-a-slow-replica.md) | a replica that crawls stays avoided until its pings are quick | current |
 | [Reads on every core](reads-on-every-core.md) | a shared lock, combined writes and spare connections, and why not partitions | open |
 | [Refusing at once what would wait in vain](refusing-at-once.md) | calls across a cut, or to a dead group | open |
 | [Replay on every core](replay-on-every-core.md) | restarting from a long journal | open |
+| [Staggered rounds and pinned nodes do not beat the relay's rounds](rounds-on-real-machines.md) | safe ways to use a crowded machine's idle cores, tried on real machines and not kept | open |
 | [Rounds that never ended](rounds-that-never-ended.md) | a busy moment that left nodes in rounds for good | open |
 | [Rounds](rounds.md) | batching when CPU is short | current without a relay, which [sets its own](one-link-for-a-machine.md#rounds-of-the-machine) |
 | [Rounds that end when they are full, and a profile for the compiler](shorter-rounds.md) | rounds that end when they are full | open |
 | [Looking for the tail, and for half the CPU](tail-at-high-load.md) | the search for the tail | open |
 | [Whom to compare a slow server with](the-right-witness.md) | whom a slow server is compared with, in all three clients | open |
+| [A short path for the usual read](the-usual-read.md) | reads go in frames of small items, past the machinery of other calls | current |
 | [Turning sessions away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [Serving a session only once its past has arrived](waiting-for-arrival.md) | sessions that crossed as a cut began, and could go on nowhere | current |
 | [What sets the tail on full machines](what-sets-the-tail.md) | priorities, rounds and moving clients, tried on full machines | open |

@@ -2,22 +2,24 @@
 
 # Decisions: storage and memory
 
-23 entries of [the journal](../../README.md).
+25 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A restart that keeps memory](a-restart-that-keeps-memory.md) | planned restarts and upgrades with no replay | current |
 | [A slow third replica](a-slow-third-replica.md) | when a write takes the disk at once | current |
-| [A store in shared memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | current |
+| [A store in shared memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | replaced |
 | [A mapped tail for the journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [A change of TTL beside a fill](a-ttl-change-beside-a-fill.md) | an `EXPIRE` that a fill undid, and one that cancelled a fill | current |
 | [A change of TTL that finds nothing is a delete](a-ttl-change-that-finds-nothing.md) | an `EXPIRE` of an evicted key, and a late extension | current |
 | [Bounding the first step of a copy and of a checkpoint](bounded-steps.md) | copies and checkpoints in small steps | current |
-| [Cheaper settling](cheaper-settling.md) | what each copy of a write costs | current |
+| [Cheaper settling](cheaper-settling.md) | what each copy of a write costs | replaced |
 | [Values are compressed once, with dictionaries that travel ahead of them](compression.md) | compressing once, with dictionaries that travel ahead of their values | open |
+| [Converting old journals once, in place](converting-old-journals.md) | one frozen reader of old formats, and a conversion that needs no second copy and keeps the journal's proofs | current |
 | [What to evict](eviction.md) | what to evict | current, but [its tombstone loses to the value](../../bugs/storage/evictions-that-travelled.md) |
 | [Headroom across regions](headroom-across-regions.md) | large writes that overfilled another region | current |
 | [Flow control by headroom](headroom.md) | slowing writers before memory fills | open |
+| [Images](images.md) | checkpoints and copies as files of records, which a start loads on every core | current |
 | [The journal on disk: write(2), chained checksums and a witness](journal-on-disk.md) | appending, and proving a journal whole | current, but appends go to [a mapped tail](a-tail-for-the-journal.md) |
 | [Large replies and half-sent commands](large-replies.md) | the memory that large replies take | current |
 | [Large writes and the bound on resident memory](large-writes.md) | the memory that large writes take | open |
