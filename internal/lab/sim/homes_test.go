@@ -8,6 +8,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -67,6 +68,29 @@ func TestHomesWaitForTheWritesFromBeforeThem(t *testing.T) {
 				mend()
 				w.expectReply(home[0], w.seatDecision("GETSET", "held"), want)
 				w.expectSeat("held")
+			})
+		})
+	}
+}
+
+// Some links are left to carry the poll, whose answer can then be ahead of the write.
+func TestHomesWaitForWhatTheirPollFound(t *testing.T) {
+	for slow := range 3 {
+		t.Run(strconv.Itoa(slow), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 9}, func(p *plan) { p.shards = 3 }, func(w *world) {
+				home, far := w.regions[0], w.regions[1]
+				w.runFor(second)
+				mend := w.cutBetween(home, far[3*slow:3*slow+3])
+				w.insist(far[0], w.seatOp(gateway.Set, []byte("5")))
+				w.changeHomes(seatAt(0))
+				w.teach(w.machines...)
+				w.attempt(home[0], w.seatDecision("GET"))
+				w.runFor(second)
+				if w.attempt(home[0], w.seatDecision("SET", "1", "NX")).Err != nil {
+					mend()
+					w.runFor(second)
+				}
+				w.expectReply(home[0], w.seatDecision("INCR"), "6")
 			})
 		})
 	}
@@ -227,6 +251,64 @@ func TestHomesCountEachValueOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The set's ID leads, so it beats the version that the delete began with.
+func TestHomesCountNoValueThatStays(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		for range 60 {
+			var set, deleted *gateway.Op
+			w.after(w.between(0, 2*ms), func() {
+				op := w.seatOp(gateway.Set, []byte("code"))
+				op.ID.Time += 20 * ms
+				w.highest += 20 * ms
+				op.Done = func(op *gateway.Op) { set = op }
+				pick(w.dice, w.machines...).submit(&op)
+			})
+			w.after(w.between(0, 2*ms), func() { w.plainDelete(pick(w.dice, w.machines...), func(op *gateway.Op) { deleted = op }) })
+			w.stepUntil("the answers", func() bool { return set != nil && deleted != nil })
+			w.runFor(50 * ms)
+			want := "code"
+			if deleted.Err != nil && !errors.Is(deleted.Err, gateway.ErrTryAgain) || set.Err != nil {
+				w.failf("got %v and %v", deleted.Err, set.Err)
+			} else if deleted.Err == nil && deleted.Results[0].Found {
+				want = ""
+			}
+			w.expectReply(w.machines[0], w.seatDecision("GETDEL"), want)
+		}
+	})
+}
+
+// The counter starts with an ID that leads, so that the delete's version leads too.
+func TestHomesPutADeleteAmongIncrements(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		const increments = 24
+		for range 30 {
+			start := w.seatOp(gateway.Set, []byte("100"))
+			start.ID.Time += w.between(0, 20*ms)
+			w.highest += 20 * ms
+			w.insist(w.machines[0], start)
+			answers, after := 0, 0
+			answered := func(op *gateway.Op) {
+				if answers++; op.Err != nil {
+					w.failf("a call gave %v", op.Err)
+				} else if op.Kind == gateway.Decide && keycmd.Reply(op.Results[0].Value).Value().Int < 100 {
+					after++
+				}
+			}
+			for range increments {
+				w.after(w.between(0, 4*ms), func() {
+					op := w.seatDecision("INCR")
+					op.Done = answered
+					pick(w.dice, w.machines...).submit(&op)
+				})
+			}
+			w.after(w.between(0, 2*ms), func() { w.plainDelete(pick(w.dice, w.machines...), answered) })
+			w.stepUntil("the answers", func() bool { return answers > increments })
+			w.expectReply(w.machines[0], w.seatDecision("INCR"), strconv.Itoa(after+1))
+			w.runFor(100 * ms)
+		}
+	})
 }
 
 func TestHomesShowAWriteInItsCallersRegion(t *testing.T) {

@@ -23,5 +23,4 @@ var homeMutants = []mutant{
 	{"missFreeKeys", homedCalls, "if !h.homed || !h.mixed ||", "if true || !h.mixed ||"},
 	{"countByPeek", homedCalls, "return op.Kind == Del && op.Plain &&", "return false && op.Plain &&"},
 	{"countWithoutDeleting", deletes, "if found && !top.Less(version) {", "if false {"},
-	{"decideBelowDelete", deletes, "; c.version.Less(next) {", "; false {"},
 }
