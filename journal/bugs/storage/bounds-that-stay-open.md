@@ -3,7 +3,7 @@
 - About: seven bounds of memory, disk and time
 - State: open
 - Commit: 6302f3c4
-- Test: `TestLargeWritesFitTheHeadroomThatAdmitsThem`, `TestAnEntryHoldsNoMoreThanItCounts`, `TestANodeWhoseDiskBlocksStillAnswersReads`
+- Test: `TestLargeWritesFitTheHeadroomThatAdmitsThem`, `TestASmallEntryKeepsNoLargeOneAlive`, `TestANodeWhoseDiskBlocksStillAnswersReads`
 
 A model took up the known bugs of memory, disk and freezes. These three had a fix built, and taken out again.
 

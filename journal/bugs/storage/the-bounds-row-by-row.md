@@ -16,7 +16,7 @@ No caller should freeze a node, or take it past its memory or disk. These are th
 | | | open, and not tried, for entries that wait on disk | `TestALookupReadsNoOtherKeyWithItsHash` |
 | H5 | a hot counter fills its shard | [fixed](../recovery/a-counter-that-filled-its-shard.md) | `TestAHotCounterLeavesRoomForOtherWrites` |
 | H6 | memory after a restore | [mended in part](a-salvage-and-memory.md) | `TestANodeKeepsItsMemoryLimitAfterARestore` |
-| H7 | memory in a healing | open; [a fix for its suspected cause](bounds-that-stay-open.md) showed no gain | `TestAnEntryHoldsNoMoreThanItCounts` |
+| H7 | memory in a healing | open; [a fix for its suspected cause](bounds-that-stay-open.md) showed no gain. Entries have since [moved to chunks](../../decisions/storage/entries-as-bytes.md), which large ones do not share. | `TestASmallEntryKeepsNoLargeOneAlive` |
 | H8 | a copy that never ends | open; [three tries](a-copy-on-a-slow-link.md) | `TestACopyEndsThoughWritesExceedItsLink` |
 | H9 | 44 s of standing still after a replay | seen once; [the only cause that fits](../../decisions/repair/expired-keys-in-a-copy.md#the-node-that-never-served) is mended | none, since it has never come again |
 | H12 | short-lived keys pass the disk | [fixed](leases-in-a-row.md#the-lease-gives-way) between fills | `TestALeaseGivesWayToTheDisk` |

@@ -22,7 +22,7 @@ A build that wrote only when 128 KiB had built up, and so was unsafe, set the ce
 | A ring in shared memory | We had one, and lost it with containers. |
 | **A small mapped file in the journal's directory** | |
 
-The last has the ring's speed and the segments' lifetime. Its 32 pages are used again and again and never synced, so they fault only after the kernel has written them out by itself.
+The last has the ring's speed and the segments' lifetime. Its pages are used again and again and never synced, so they fault only after the kernel has written them out by itself.
 
 ## The design
 
@@ -41,3 +41,22 @@ Two clusters of 18 nodes ran at once on five cores, in both orders. The nodes to
 ## A wrong guess
 
 The first version left its frames in place after writing them out, as harmless. The tests that damage a segment then found the journal whole, and rightly: the tail had mended it. The first frame is now erased, so that what a restart finds does not depend on such luck.
+
+## A longer tail
+
+The tail began at 128 KiB, and is now 1 MiB. A node of the main job journals 4 MB a second, and the kernel's work on that was 5% of the node. A loop wrote 100 MiB from a mapped file to ext4 on Linux 7.3, with cold caches and a sync after each 3.7 MB. These are single runs:
+
+| each write | ns of CPU a byte | µs that it holds its caller |
+| --- | --- | --- |
+| 128,000 B | 1.01 | 90 |
+| **1,040,000 B** | **0.59** | 408 |
+| 256 KiB, aligned | 0.58 | 118 |
+| 1 MiB, aligned | 0.38 | 362 |
+| 256 KiB, direct | 0.36 | 586 |
+| 1 MiB, direct | 0.12 | 769 |
+
+The kernel takes a long write in large pages. [Whole nodes](entries-as-bytes.md#what-each-change-gains) gained about as the loop says.
+
+**Aligned writes** need a ring, since a frame then straddles the end of each. They would save about 0.1 µs an operation more.
+
+**Direct writes** would save about 0.3 µs more here, and perhaps twice that on the sixty machines, where a node takes over 20. A prototype at 6069996, with two halves of 1 MiB and a goroutine to write the full one, took the journal from 0.95 to 0.36 µs. We left it out for the sake of the p99. A direct write that extends a file holds that file's lock until the disk answers. Once the other half is full, which takes a quarter of a second, the node stands still. Today the page cache rides out such a stall. A safe form needs a tail that can grow, and a way round file systems that refuse direct writes.
