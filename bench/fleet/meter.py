@@ -53,7 +53,7 @@ def sample(kinds):
     for pid, kind in kinds.items():
         if fields := read(f"/proc/{pid}/stat").rpartition(")")[2].split():
             totals[kind + "_user", pid], totals[kind + "_system", pid] = int(fields[11]) * TICK, int(fields[12]) * TICK
-        for written in re.findall(r"^write_bytes: (\d+)", read(f"/proc/{pid}/io"), re.M):
+        for written in re.findall(r"^write_bytes: (\d+)", read(f"/proc/{pid}/io"), re.MULTILINE):
             totals["disk_bytes", pid] = int(written)
         for thread in glob.glob(f"/proc/{pid}/task/*/schedstat"):
             if fields := read(thread).split():

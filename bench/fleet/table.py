@@ -106,7 +106,7 @@ for step in args.names or sorted(steps):
     hosts = sorted(steps[step], key=Host.rank)
     failed |= not hosts or any(h.use["status"] for h in hosts)
     if records := [h.record for h in hosts if h.record.exists()]:
-        merged = subprocess.run([args.waypoint, "bench", "merge", "--json", *records], capture_output=True, text=True)
+        merged = subprocess.run([args.waypoint, "bench", "merge", "--json", *records], capture_output=True, text=True, check=False)
         if merged.stdout:
             print_run(json.loads(merged.stdout), hosts)
         if merged.returncode:

@@ -150,5 +150,5 @@ func (c *fleetLoadCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(binary, slices.Concat([]string{binary, "bench", "run"}, args, c.Bench), plan.LoadEnv())
+	return syscall.Exec(binary, slices.Concat([]string{binary, "bench", "run"}, args, c.Bench), os.Environ())
 }

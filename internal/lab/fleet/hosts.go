@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"regexp"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,15 +107,6 @@ func (p *Plan) cluster() *clusterfile.File {
 	}
 	f.RTTms = clusterfile.TestRTTs(f.Regions())
 	return f
-}
-
-// LoadEnv returns the generator's environment. Beside nodes it gets threads for
-// half of the cores, unless GOMAXPROCS is set: more would mostly look for work.
-func (p *Plan) LoadEnv() []string {
-	if p.Hosts[p.Index].Nodes == 0 || os.Getenv("GOMAXPROCS") != "" {
-		return os.Environ()
-	}
-	return append([]string{"GOMAXPROCS=" + strconv.Itoa((runtime.GOMAXPROCS(0)+1)/2)}, os.Environ()...)
 }
 
 // LoadArgs returns the flags that make "waypoint bench" this host's generator,

@@ -31,6 +31,8 @@ On sixty machines, capping the client's round at 4 and at 8 ms gave 913 and 930,
 
 ## What it says
 
-Nothing was kept. Pinning does use the idle cores, 0.2 more of them, but spends them on shorter rounds and half again as many packets. The present length is near a flat best.
+Only the generator's threads were changed. A fleet used to give it half of the cores, and it now takes one for every 30,000 operations a second. On sixty machines at 4.4 million that is three for two, which took the booking from 549 / 3,277 and 528 / 1,958 ms to 496 / 2,277 and 487 / 1,671, in turn, for 4% more of its CPU. With one thread, two starved generators gave no record.
+
+Pinning does use the idle cores, 0.2 more of them, but spends them on shorter rounds and half again as many packets. The present length is near a flat best.
 
 We had guessed that a read's time was three long rounds. Rounds were 3 ms while a read took 27. The rest is waiting for a core, in the generator, the relay, the nodes and the virtual network in turn. These machines' kernel is started with `sched_vcpu_pack`, whose name suggests that it crowds threads onto few cores on purpose. We did not test that. Turns without affinity, which gave half of the prototype's gain, are untried on real machines.
