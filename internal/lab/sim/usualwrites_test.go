@@ -36,7 +36,25 @@ func (w *world) sumOf(count func(node.Counters) uint64) (sum uint64) {
 }
 
 func TestUsualWritesNeverLeaveTheShortPathInASoundCluster(t *testing.T) {
+	staysShort(t, func(*world) {})
+}
+
+func TestUsualWritesNeverLeaveTheShortPathAfterARestartFromDisks(t *testing.T) {
+	staysShort(t, func(w *world) {
+		w.set(w.machines[0], 0, newSession())
+		for _, m := range w.machines {
+			w.crashFor(m, 100*ms)
+		}
+		w.runFor(5 * second)
+		if w.set(w.machines[0], 0, newSession()); w.get(w.machines[0], 0, newSession()).op.Token.Restart == 0 {
+			w.failf("no restart: tokens name none")
+		}
+	})
+}
+
+func staysShort(t *testing.T, before func(*world)) {
 	direct(t, Chaos, []int{6, 3}, twoShards, func(w *world) {
+		before(w)
 		w.forwarder()
 		s := newSession()
 		for _, m := range w.regions[0] { // so that each has its links

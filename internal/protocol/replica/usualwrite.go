@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/recovery"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
@@ -26,7 +27,7 @@ type room struct {
 // Write is Serve for a usual write.
 func (s *Replica) Write(from topology.NodeID, m *wire.UsualWrite) {
 	w := &s.writes
-	if !w.isCalm(m.Era) || !w.logUsual(from, m) {
+	if !w.isCalm() || !w.logUsual(from, m) {
 		s.env.Counters.Screened++
 		req := &s.env.speltOut
 		m.SpellOut(req)
@@ -35,8 +36,8 @@ func (s *Replica) Write(from topology.NodeID, m *wire.UsualWrite) {
 	}
 }
 
-// isCalm sums up the replica for a session of an era: it serves, has lost nothing, holds no write back, and has room for another.
-func (s *writes) isCalm(era stamp.Time) bool {
+// isCalm sums up the replica: it serves, holds no write back, and has room for another.
+func (s *writes) isCalm() bool {
 	if s.env.Mono >= s.room.until {
 		full, headroom := s.neighbours.shardMemory()
 		if full || s.neighbours.LivePeers() == 0 {
@@ -44,7 +45,7 @@ func (s *writes) isCalm(era stamp.Time) bool {
 		}
 		s.room = room{until: s.env.Mono + roomLasts, headroom: headroom}
 	}
-	return s.current && s.gate.Untroubled(era) && len(s.heldWrites) == 0 &&
+	return s.current && len(s.heldWrites) == 0 &&
 		s.windowOpen() && s.group.unconfirmedBytes <= maxUnconfirmedBytes && s.env.admits(s.room.headroom)
 }
 
@@ -56,6 +57,15 @@ func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 	}
 	if s.env.Scopes.HasHomes() && !s.decisions.takes(m.Key) {
 		return false
+	}
+	// A cluster never forgets a restart from disks, and most have had one. The Gate then judges each write.
+	req, troubled := &s.env.speltOut, !s.gate.Untroubled(m.Era)
+	if troubled {
+		m.SpellOut(req)
+		verdict := s.gate.Check(req)
+		if req.Keys[0], req.Write.Record.Value = nil, nil; verdict != recovery.Serve { // they point into a batch
+			return false
+		}
 	}
 	hash := keyspace.Hash(m.Key)
 	var top mvcc.Record
@@ -72,7 +82,9 @@ func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 		}
 		e.Expires = s.crossings.Latest()
 	}
-	s.checkUsual(from, m)
+	if s.checkUsual(from, m); troubled {
+		s.env.NoteDependent(req)
+	}
 	s.group.coordinate(&e)
 	s.acks.await(writer{seq: e.Seq, node: from, id: m.ID}, false)
 	return true

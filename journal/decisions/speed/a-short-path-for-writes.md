@@ -65,5 +65,5 @@ Two tests hold the short path to the long one: at the entry node for random toke
 
 ## What is left
 
-- A cluster that has restarted from its disks, or lost data, takes the long path at the replica from then on. It costs one spelt-out request for each write.
+- In a cluster that has restarted from its disks, or lost data, the replica asks its gate about each write from then on. At first such writes took the whole long path, as would those of every upgraded cluster.
 - A write with `ID *`, and every plain write, takes the long path; see [plain pipelines](../../measurements/what-limits-plain-pipelines.md).

@@ -30,7 +30,7 @@ var writeMutants = []mutant{
 	{"anyAckOfTheSlot", entryNode, "sent[slot].id == id &&", ""},
 	{"neverSwept", "protocol/gateway/forward.go", "g.sweepUsualWrites(late, prompt)", ""},
 	{"loggedWhenBehind", coordinator, "s.current && ", ""},
-	{"loggedAfterALoss", coordinator, "s.gate.Untroubled(era) && ", ""},
+	{"loggedAfterALoss", coordinator, "verdict != recovery.Serve", "verdict > recovery.Lost"},
 	{"loggedWhenOld", coordinator, "s.env.Now-born > givenUpAfter || ", ""},
 	{"loggedWhenBuried", coordinator, " || born <= s.store.DerivedUpTo()", ""},
 	{"loggedAnywhere", coordinator, " || !s.env.Scopes.WritesAsUsual(m.Key, s.regions)", ""},
