@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 const base = 1_800_000_000 * stamp.Second
@@ -48,6 +49,21 @@ func TestAnItemStandsForItsRequestOrReply(t *testing.T) {
 		Spell(&wire.Usual{Answers: true, Frame: h.appendAnswer(h.append(nil), reply, new(stamp.Vector))}, func(_ keyspace.Shard, m wire.Message) { got = m.(*wire.Reply) })
 		if !reflect.DeepEqual(got, reply) {
 			t.Fatalf("%+v became %+v", reply, got)
+		}
+	}
+}
+
+func TestAnAnswerLeavesOutOnlyWhatItsTokenHas(t *testing.T) {
+	dice, h := rand.New(rand.NewPCG(1, 2)), header{base: base}
+	for range 5000 {
+		want := token.Token{Cut: someTimes(dice)}
+		want.Now = want.Cut.Max()
+		got, reply := want, &wire.Reply{Past: someTimes(dice), Now: someTimes(dice)[0], Values: make([]wire.Value, 1)}
+		Spell(&wire.Usual{Answers: true, Frame: h.appendAnswer(h.append(nil), reply, &want.Cut)}, func(_ keyspace.Shard, m wire.Message) {
+			got.Saw(&m.(*wire.Reply).Past, m.(*wire.Reply).Now)
+		})
+		if want.Saw(&reply.Past, reply.Now); got != want {
+			t.Fatalf("%+v gave %+v, and not %+v", reply, got, want)
 		}
 	}
 }
