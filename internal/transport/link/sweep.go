@@ -13,6 +13,8 @@ import (
 // sweeps is time, counted in sweeps.
 type sweeps int64
 
+func (s sweeps) span() time.Duration { return time.Duration(s) * sweepEvery }
+
 var errSilent = errors.New("the peer is silent")
 
 func (m *Mesh) sweeps() sweeps { return sweeps(m.now.Load()) }
@@ -33,16 +35,29 @@ func (c *connection) overdue(now sweeps) sweeps {
 	return 0
 }
 
+// timeAnswer learns how late the peer's answers come.
+func (c *connection) timeAnswer(now sweeps) {
+	if took := sweeps(c.longestWait.Swap(0)); took != 0 && c.answered {
+		c.peer.patience.Answered(took.span(), suspectAfter.span(), now.span())
+	}
+}
+
+// grace is how much longer than usual the peer is waited for.
+func (p *peer) grace(now sweeps) sweeps {
+	return max(sweeps(p.patience.Wait(now.span())/sweepEvery)-suspectAfter, 0)
+}
+
 func (m *Mesh) sweep() {
 	var signalled []*connection
 	m.owner.Lock()
 	now := sweeps(m.now.Add(1))
 	for _, p := range m.peers {
 		if c := p.conn; c != nil {
+			c.timeAnswer(now)
 			switch {
 			case c.overflow != nil:
 				m.drop(p, c.overflow)
-			case c.overdue(now) >= dropAfter:
+			case c.overdue(now) >= dropAfter && c.overdue(now) >= dropAfter+p.grace(now):
 				m.drop(p, errSilent)
 			case c.keepAlive(now):
 				signalled = append(signalled, c)
@@ -64,7 +79,8 @@ func (m *Mesh) sweep() {
 // system still takes what is sent, the peer is only paused or busy, and a handshake with
 // each of its callers would swamp it. A proxy looks the same, so replicas do not go by that.
 func (m *Mesh) suspects(p *peer, now sweeps) bool {
-	return p.conn.overdue(now) >= suspectAfter && (!p.conn.Acknowledged(time.Duration(quietAfter)*sweepEvery) || m.sharesGroup(p.id))
+	waited := p.conn.overdue(now)
+	return waited >= suspectAfter && waited >= suspectAfter+p.grace(now) && (!p.conn.Acknowledged(quietAfter.span()) || m.sharesGroup(p.id))
 }
 
 func (m *Mesh) sharesGroup(id topology.NodeID) bool {

@@ -54,9 +54,25 @@ func (l *Links) weighLoad() {
 	l.load.batches -= l.load.batches / int(time.Second/sweepEvery)
 }
 
+// timeAnswer learns how late the peer's acknowledgements come, even those of a way that the path has left.
+func (l *Links) timeAnswer(p *path, through uint32) {
+	if !after(through, p.confirmed) {
+		return
+	}
+	if p.patience.Answered(l.now-p.awaitedAt, l.raceAfter(p), l.now) {
+		l.Mesh.Expect(p.id, p.patience.Wait(l.now))
+	}
+	p.confirmed, p.awaitedAt = through, l.now
+}
+
+// overdue reports whether a path has waited for longer than its peer's past and this machine's load explain.
+func (l *Links) overdue(p *path) bool {
+	return l.now-p.awaitedAt >= max(l.load.patience, p.patience.Wait(l.now))
+}
+
 // startRace reports false if the path is in one already, or has not waited long enough.
 func (l *Links) startRace(p *path) bool {
-	if p.race != noRace || p.keptBytes() == 0 || l.near(p) && l.now-p.since < l.load.patience {
+	if p.race != noRace || p.keptBytes() == 0 || !l.overdue(p) {
 		return false
 	}
 	h := header{kind: ping, session: p.theirs, number: p.acked}.encode()
@@ -89,7 +105,7 @@ func (l *Links) avoid(addr string, what trouble) {
 	for _, p := range l.paths {
 		switch {
 		case p.addr != addr || p.way != relayed:
-		case lost, !l.near(p): // few paths cross to a far machine, and their race would take a long trip
+		case lost, !l.near(p) && l.overdue(p): // few paths cross to a far machine, and their race would take a long trip
 			l.leaveStalled(p)
 			l.unsent = true
 		case !started:

@@ -48,7 +48,7 @@ func (t *Trunk) probeIfNeeded(now time.Duration) {
 	}
 	// Only a long path is short of time, and only a reserve can use what is saved.
 	every, timeout := probeEvery, connectTimeout
-	if len(t.lanes) > 2*leastLanes {
+	if len(t.lanes) > 2*leastLanes && t.path.grace(now) == 0 {
 		every, timeout = quickProbeEvery, min(t.path.timeout(), timeout)
 	}
 	var ctx context.Context
@@ -81,6 +81,12 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 	now := t.group.now()
 	t.dials.stopProbing()
 	t.dials.reached, t.dials.notBefore = true, now+holdBack
+	if t.session != nil && t.delivered(now) { // it has outrun nothing
+		t.dials.scouted = true
+		t.mu.Unlock()
+		c.Abort()
+		return
+	}
 	spare := t.firstSound()
 	switch wasCut := now-since > t.path.rtt+tickEvery; {
 	case t.session != nil && !t.path.stalled: // only in doubt

@@ -116,6 +116,16 @@ func (l *lane) waited(now time.Duration) time.Duration {
 	return now - l.flights[0].sentAt
 }
 
+// delivered reports whether the peer's system has the oldest flight and all that left before a time, or takes no more.
+func (l *lane) delivered(before time.Duration) bool {
+	last := len(l.flights) - 1
+	for last > 0 && l.flights[last].sentAt >= before {
+		last--
+	}
+	tcp := l.conn.Progress()
+	return tcp.Trip != 0 && (tcp.Full || l.flights[last].end <= l.written-tcp.Pending)
+}
+
 var errBadAck = errors.New("the peer acknowledged what was not sent")
 
 // acknowledge lands the flights that the peer has received. A full window doubles

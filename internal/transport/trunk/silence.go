@@ -12,7 +12,8 @@ import "time"
 // same, so either it must be in doubt too, or its system must have been silent.
 //
 // A machine that is short of processors falls silent for moments all the time, and handshakes are the
-// last thing that it can afford. So a trunk that keeps doubting in vain waits for a stall, and dials no volley.
+// last thing that it can afford. So doubts in vain make a trunk wait longer, and a connection
+// becomes a lane only if it has outrun the old ones.
 
 // unproven reports whether no round trip has succeeded since the doubt began.
 func (p *path) unproven() bool { return p.doubtedAt > p.answeredAt }
@@ -26,20 +27,22 @@ func (p *path) hear(l *lane, now time.Duration) {
 	if !p.predates(l) {
 		return
 	}
-	if p.stalledAt < p.doubtedAt { // the silence was too short for a stall
-		p.vainUntil = min(max(p.vainUntil, now)+vainDoubtEvery, now+3*vainDoubtEvery)
-	}
+	p.patience.Answered(now-p.silentSince, p.rtt+tickEvery, now)
 	p.doubtedAt = 0
 }
 
-// stutters reports whether several doubts have lately been in vain.
-func (p *path) stutters(now time.Duration) bool { return p.vainUntil-now > vainDoubtEvery }
+// Expect says that the peer's answers have lately needed so long a wait, on another way.
+func (t *Trunk) Expect(wait time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.path.patience.Raise(wait, t.group.now())
+}
 
 // silent reports whether even TCP's acknowledgements are overdue. A peer that is
 // busy or paused is not silent, since its system sends those.
 func (t *Trunk) silent(now time.Duration) bool {
 	l := t.firstUsable()
-	if l == nil || t.path.stutters(now) || now-t.path.heardAt < tickEvery || l.waited(now) < t.path.rtt+tickEvery {
+	if l == nil || now-t.path.heardAt < tickEvery || l.waited(now) < max(t.path.rtt+tickEvery, t.path.patience.Wait(now)) {
 		return false
 	}
 	return l.conn.Progress().Silence >= tickEvery
@@ -51,8 +54,9 @@ func (t *Trunk) doubt(now time.Duration) {
 		return
 	}
 	t.path.doubtedAt, t.path.confirmed, t.path.overtaken = now, false, false
+	t.path.silentSince = now - t.unanswered(now)
 	t.dials.reached, t.dials.scouted, t.dials.notBefore = false, false, 0
-	if !t.path.stutters(now) {
+	if t.path.grace(now) == 0 {
 		t.dialVolley()
 	}
 }
@@ -66,7 +70,8 @@ func (t *Trunk) dialVolley() {
 				return
 			}
 			t.mu.Lock()
-			wanted := t.path.doubtedAt != 0 || t.shortOfLanes(t.group.now())
+			now := t.group.now()
+			wanted := t.path.doubtedAt != 0 && !t.delivered(now) || t.shortOfLanes(now)
 			t.mu.Unlock()
 			if wanted {
 				t.greet(c, rtt, func() {})

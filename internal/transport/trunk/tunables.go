@@ -68,8 +68,6 @@ const (
 	// volleyShare says how many lanes are dialled in doubt: one for so many of the reserve.
 	// More would carry more in their first flight, but their handshakes would delay it.
 	volleyShare = 8
-	// vainDoubtEvery is how often a trunk may doubt in vain, in the long run.
-	vainDoubtEvery = 4 * time.Second
 	// A ping is lost once it is so small a part of a round trip behind a later connection.
 	// The two may have taken different routes.
 	overtakeShare = 32
