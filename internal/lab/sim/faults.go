@@ -14,7 +14,7 @@ type fault func(w *world, m *machine)
 var harmless = []fault{
 	(*world).breakLink, (*world).cutLink, (*world).lagLink, (*world).jamLink, (*world).flapLink,
 	(*world).isolate, (*world).storm, (*world).storm, (*world).cutRegions, (*world).pauseNode, (*world).crash, (*world).crashMany,
-	(*world).blackout, (*world).slowDisk,
+	(*world).blackout, (*world).slowDisk, (*world).starveNode,
 	(*world).stepClock, func(_ *world, m *machine) { m.checkpoint() },
 }
 

@@ -75,6 +75,16 @@ func (s *writes) noteReach(f *follower, reach stamp.Time) {
 	s.setWindow()
 }
 
+// noteReached takes the reports that a peer has had. One counts only where this replica's
+// own counterpart is late with it, which may be all that is slow in that region.
+func (s *writes) noteReached(reached *stamp.Vector) {
+	for r, reach := range reached {
+		if f := &s.origins[r].inboundStream; reach > f.far.Reach+2*renewEvery && f.farAt != 0 {
+			s.noteReach(&f.follower, reach)
+		}
+	}
+}
+
 // noteRate takes how many entries were applied in some time. Unless the region
 // is strained, that only shows the least that it can take.
 func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {

@@ -37,6 +37,7 @@ type peer struct {
 	confirms bool // the peer knows this replica's present incarnation
 	progress wire.Progress
 	reported bool // progress has been set
+	lateness lateness
 }
 
 type report struct {

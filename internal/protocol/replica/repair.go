@@ -40,6 +40,7 @@ type repairing struct {
 	standbyAt stamp.Time
 	// outdoneAt is since when a neighbour is ahead of this replica, which is far behind.
 	outdoneAt stamp.Time
+	sourcing
 }
 
 type help struct {
@@ -56,17 +57,19 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 		f.spacing -= (f.spacing - wait) * wait / spacingMemory
 	}
 	f.direct, f.directAt, f.standbyAt = max(f.direct, watermark), env.Mono, 0
+	f.offered = max(f.offered, watermark)
 	// A direct stream that had a queue when it last spoke has probably not died.
 	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
 }
 
 // seek asks neighbours for region r's writes, if its direct stream holds anybody up.
 func (s *repair) seek(r stamp.Region) {
-	if s.takeFromCarrier(r) {
+	if s.spareDirect(r) || s.takeFromCarrier(r) {
 		return
 	}
 	f, mine := &s.origins[r].repairing, s.watermark[r]
-	patience := f.patience
+	takes := s.neighbours.helpTakes()
+	patience := f.patience + takes
 	late, waiting, failing := s.env.TickDueAt-f.directAt > patience, s.needed[r] > mine, s.neighbours.failing(r)
 	old := s.env.Now-mine > staleAfter
 	if !old {
@@ -79,20 +82,20 @@ func (s *repair) seek(r stamp.Region) {
 		}
 		return
 	}
-	helper, best := s.bestPeer(r)
+	helper, best := s.bestPeer(r, 0)
 	detour, detoured := s.bestDetour(r, failing)
 	if old && s.awaitsBacklog(r, max(best, detoured)) {
 		// Its direct stream delivers, and yet the other two leave it behind.
-		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2 && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
+		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2+takes && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
 			s.askHelp(&f.near, helper, r, best, 0)
 		}
 		return
 	}
 	switch {
-	case s.neighbours.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
+	case late && s.neighbours.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
 		// A peer that is only level is still needed while it is the one feeding us.
 		s.askHelp(&f.near, helper, r, max(best, mine)+lease/4, lease/2)
-	case waiting && (best > mine || late && best+patience > mine):
+	case waiting && (best > mine+takes || late && best+patience > mine):
 		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
 	case late && best > mine+patience && s.neighbours.reach(r) <= mine:
 		// The regional cut waits for this replica, since the third is no further.
@@ -126,16 +129,17 @@ func (s *repair) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
 
 // bestPeer returns the live peer that holds most of region r's writes, and how
 // far. The last one asked is kept while it is nearly as good, or both would send.
-func (s *repair) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
+// It leaves out those whose direct stream from a region in the mask does not deliver.
+func (s *repair) bestPeer(r stamp.Region, mask uint8) (helper topology.NodeID, best stamp.Time) {
 	f := &s.origins[r].repairing
 	var top stamp.Time
 	for _, j := range s.others() {
 		node, watermark := s.id.Members[j].Node, s.neighbours.peers[j].progress.Watermark[r]
-		score := watermark
-		if node == f.near.node && f.near.until > s.watermark[r] && s.env.Mono-f.near.askedAt < lease {
-			score += f.patience / 2
+		score, late := watermark, 2*s.neighbours.peers[j].lateness.by
+		if node == f.near.node && f.near.until > s.watermark[r] && s.env.Mono-f.near.askedAt < lease+late {
+			score += f.patience/2 + min(late, s.neighbours.helpTakes())
 		}
-		if s.env.Mono-s.neighbours.peers[j].heard < silence && watermark != 0 && score > top {
+		if s.neighbours.expects(j) && s.neighbours.peers[j].progress.Silent&mask == 0 && watermark != 0 && score > top {
 			helper, best, top = node, watermark, score
 		}
 	}
@@ -151,7 +155,7 @@ func (s *repair) bestDetour(r stamp.Region, failing bool) (helper topology.NodeI
 	f := &s.origins[r].repairing
 	for _, j := range s.others() {
 		// Peers that all hang on a detour would each wait for another to renew it.
-		if p := &s.neighbours.peers[j]; s.env.Mono-p.heard < f.patience+2*nodeview.IdleBeat && p.progress.Silent&(1<<r) == 0 {
+		if p := &s.neighbours.peers[j]; s.env.TickDueAt-p.heard < f.patience+2*nodeview.IdleBeat+p.lateness.by && p.progress.Silent&(1<<r) == 0 {
 			return 0, 0
 		}
 	}
@@ -210,6 +214,7 @@ func (s *repair) want(node topology.NodeID, r stamp.Region) {
 func (s *repair) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
 	o, m := &s.origins[r], &s.env.want
 	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
+	m.Standby = o.spared && node.Region() == r
 	m.Watermark, m.Purged, m.Absent, m.Depended = s.watermark[r], s.purged, s.neighbours.absent(), s.env.Restarts.Depended[r]
 	for j := range o.logs {
 		m.HeldBranches[j] = o.logs[j].branch()
@@ -227,7 +232,7 @@ func (s *repair) takeFromCarrier(r stamp.Region) bool {
 	if s.env.Mono-f.standbyAt > silence {
 		return false
 	}
-	if helper, best := s.bestPeer(r); best > s.watermark[r] || s.env.Mono-f.peerFedAt < silence {
+	if helper, best := s.bestPeer(r, 0); best > s.watermark[r] || s.env.Mono-f.peerFedAt < silence {
 		s.askHelp(&f.near, helper, r, stamp.Never, 0)
 	}
 	return true

@@ -1,0 +1,43 @@
+package replica
+
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+
+// lateness is how much later than usual a peer's reports have been read of late. Either machine may be the cause.
+//
+// Help from that peer would take twice as long. On a starved machine all input is late, and whatever it
+// asks for is in its queues already. So it allows for that time before it asks, and asks less as it falls behind.
+type lateness struct {
+	by stamp.Time
+	// oldest is the greatest age of a report since the last tick, which was at tickedAt.
+	oldest, tickedAt stamp.Time
+}
+
+// A tick multiplies the lateness by lateGrowth at most, so one pause counts for little. It is forgotten over lateMemory.
+const lateGrowth, lateMemory = 4, 2 * stamp.Second
+
+func (l *lateness) heardAfter(age stamp.Time) { l.oldest = max(l.oldest, age) }
+
+func (l *lateness) tick(mono, usual stamp.Time) {
+	seen := min(l.oldest-usual, max(lateGrowth*l.by, minPatience), staleAfter)
+	l.by = max(l.by-l.by*min(mono-l.tickedAt, lateMemory)/lateMemory, seen)
+	l.oldest, l.tickedAt = 0, mono
+}
+
+// helpTakes returns how much longer than usual an answer from the quicker of the live peers would take.
+func (s *neighbours) helpTakes() stamp.Time {
+	least := stamp.Never
+	for _, j := range s.others() {
+		if s.expects(j) {
+			least = min(least, s.peers[j].lateness.by)
+		}
+	}
+	if least == stamp.Never {
+		return 0
+	}
+	return 2 * least
+}
+
+// expects reports whether peer j has been heard as lately as its lateness allows.
+func (s *neighbours) expects(j int) bool {
+	return s.env.TickDueAt-s.peers[j].heard < silence+s.peers[j].lateness.by
+}
