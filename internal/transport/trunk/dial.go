@@ -18,6 +18,8 @@ type dials struct {
 	reached, scouted bool
 	// filling counts the attempts under way for the reserve.
 	filling int
+	// greeting counts the connections whose hello awaits its answer.
+	greeting int
 	// fillAt is when the next of them is due.
 	fillAt time.Duration
 }
@@ -125,9 +127,11 @@ func (t *Trunk) greet(c *socket.Conn, rtt time.Duration, done func()) {
 	stop := context.AfterFunc(ctx, c.Abort)
 	var ours Hello
 	var l *lane
+	said := 0
 	theirs, err := t.dialer.Greet(ctx, c, func(encode func(Hello) []byte) {
 		t.mu.Lock()
-		ours = t.hello()
+		ours, said = t.hello(), 1
+		t.dials.greeting++
 		begin(c, encode(ours))
 		// A secure handshake has shown that the peer is running.
 		if now := t.group.now(); c.Secured() && t.cannotWait(now) {
@@ -142,7 +146,7 @@ func (t *Trunk) greet(c *socket.Conn, rtt time.Duration, done func()) {
 	stop()
 	cancel()
 	t.mu.Lock()
-	if l == nil {
+	if t.dials.greeting -= said; l == nil {
 		done()
 	}
 	if err != nil {
@@ -152,6 +156,7 @@ func (t *Trunk) greet(c *socket.Conn, rtt time.Duration, done func()) {
 		if l != nil {
 			t.closeLane(l, err)
 		}
+		t.endIfLaneless(err)
 		t.unlock()
 		c.Abort()
 		return

@@ -248,12 +248,21 @@ func (t *Trunk) closeLane(l *lane, cause error) {
 	l.conn.Abort()
 	t.lanes = slices.DeleteFunc(t.lanes, func(other *lane) bool { return other == l })
 	t.takeBack(l)
-	if len(t.lanes) == 0 {
+	t.endIfLaneless(cause)
+}
+
+// endIfLaneless waits for hellos to be answered. A peer that has taken a new lane may close the old ones first.
+func (t *Trunk) endIfLaneless(cause error) {
+	if len(t.lanes) == 0 && t.dials.greeting == 0 {
 		t.endSession(cause)
 	}
 }
 
-func (t *Trunk) closeLanes(cause error) { t.closeLanesIf(cause, func(*lane) bool { return true }) }
+// closeLanes ends the session too.
+func (t *Trunk) closeLanes(cause error) {
+	t.closeLanesIf(cause, func(*lane) bool { return true })
+	t.endSession(cause)
+}
 
 func (t *Trunk) closeLanesIf(cause error, doomed func(*lane) bool) {
 	for _, l := range slices.Clone(t.lanes) {
