@@ -2,6 +2,7 @@
 
 - About: what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved
 - State: open
+- Test: `TestNoCommandPassesOneThatItsCallerIsWriting`
 
 ## The problem
 
@@ -13,6 +14,8 @@ Most services make one call at a time. The aim was to halve that call's cost, an
 
 - A caller that is alone writes its own command, if the server owes nothing and the command is under 4 KiB, so that the write cannot block. It used to wake the connection's writer.
 - A call sets the watcher's timer, where it woke the watcher to do so. The watcher then idles as soon as nothing is owed. That is one wake-up for three.
+
+The first version marked the writer as awake meanwhile. But a signal left from before can wake it, and it could then have written a later command ahead of the caller's, so that the two swapped answers. No run showed that; it was found by reading, and was never released. The writer now has a state in which it writes nothing.
 
 These are µs of the caller's process for a call, in three runs in turn on a quiet virtual machine. The two changes were not timed apart there.
 
