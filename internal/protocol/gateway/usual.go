@@ -108,6 +108,7 @@ func (g *Gateway) place(c *usual.Call, key []byte, at *usual.Place) bool {
 		return false
 	}
 	at.Lane = &to.lane
+	at.Lane.Prefetch()
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
 
 // Lane gathers the asks for one node, which may be the Entry's own.
@@ -29,6 +30,9 @@ type Lane struct {
 	// firsts has that call for each frame that is under way.
 	firsts [window]uint32
 }
+
+// Prefetch says that the lane is about to get an item.
+func (l *Lane) Prefetch() { prefetch.Value(l) }
 
 func (l *Lane) mayLeave() bool { return len(l.frame) > 0 && l.sent-l.answered < window }
 
