@@ -3,11 +3,13 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -246,4 +248,38 @@ func TestUsualReadsStayAwayFromASlowReplicaUntilItIsQuick(t *testing.T) {
 			w.failf("shunned: %v gets few reads, though it is quick again", slow)
 		}
 	})
+}
+
+// One key is read before two writes, and the other after them. With the longer lag, the read is hedged meanwhile.
+func TestUsualReadsThatArePlainAreOfOneSnapshot(t *testing.T) {
+	for _, lag := range []stamp.Time{1800, 20 * ms} {
+		t.Run(fmt.Sprint(lag.Duration()), func(t *testing.T) {
+			direct(t, Chaos, []int{6}, func(p *plan) { p.shards, p.lan = 2, 100 }, func(w *world) {
+				const near, far = 0, 1 // keys, and their shards
+				group := func(k int) topology.Group { return w.groups(0)[k] }
+				entry, writer := w.machine(group(near)[0].Holder.Node), w.machine(group(far)[0].Holder.Node)
+				s := w.set(writer, far, w.set(writer, near, newSession()))
+				w.get(entry, far, s)
+				w.runFor(2 * second)
+				lagBy := func(lag stamp.Time) {
+					for _, replica := range group(far) {
+						entry.pipeTo(replica.Holder.Node).lag = lag
+					}
+				}
+				lagBy(lag)
+				answered := false
+				w.send(&call{m: entry, keys: []int{near, far}, session: newSession(), op: gateway.Op{Plain: true}, then: func(*call) { answered = true }}, 0)
+				w.runFor(500)
+				for _, k := range []int{near, far} {
+					c, acknowledged := w.issue(gateway.Op{Kind: gateway.Set}, k, w.machine(group(k)[1].Holder.Node), s, nil), false
+					c.then = func(*call) { acknowledged = true }
+					w.send(c, 0)
+					w.stepUntil("a write", func() bool { return acknowledged })
+					s = c.session
+				}
+				w.stepUntil("the read", func() bool { return answered })
+				lagBy(0)
+			})
+		})
+	}
 }
