@@ -71,8 +71,9 @@ func (m *UsualWrite) Record() mvcc.Record {
 // SpellOut makes req the long form of m. It reuses req's list of keys.
 func (m *UsualWrite) SpellOut(req *Request) {
 	keys := req.Keys[:0]
+	keys = append(keys, m.Key)
 	*req = Request{}
-	req.ID, req.Verb, req.Keys = m.ID, Write, append(keys, m.Key)
+	req.ID, req.Verb, req.Keys = m.ID, Write, keys
 	req.Cut, req.Era, req.Restart, req.Visited = m.Deps, m.Era, m.Restart, m.Visited
 	req.Write.Record, req.Write.Homebound = m.Record(), true
 }

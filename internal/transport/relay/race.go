@@ -60,7 +60,7 @@ func (l *Links) timeAnswer(p *path, through uint32) {
 		return
 	}
 	if p.patience.Answered(l.now-p.awaitedAt, l.raceAfter(p), l.now) {
-		l.Mesh.Expect(p.id, p.patience.Wait(l.now))
+		l.Expect(p.id, p.patience.Wait(l.now))
 	}
 	p.confirmed, p.awaitedAt = through, l.now
 }
