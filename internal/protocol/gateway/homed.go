@@ -134,6 +134,7 @@ func (g *Gateway) outbidsFreeKeys(op *Op) bool {
 		}
 	}
 	h.outbidding = true
+	op.deadline += g.farTrip(op.decidedIn) // their scope may be far as well
 	g.Submit(free)
 	return true
 }

@@ -50,7 +50,22 @@ A plain `DEL` used to count by a read before its write, so two callers could bot
 | `DEL` is a decision. | Its tombstone would block later fills, have too low a version, and be refused by a halted shard. |
 | The decider only keeps a claim, and the gateway deletes. | A decision could come between the claim and the delete. |
 
-`SET` does not pass the decider. So a `DEL` that finds no key may answer 0 and still erase a `SET` that was under way. The count is also the old, inexact one for free keys, in a `MULTI` with other writes, behind 64 pipelined writes, and on a halted or full shard.
+`SET` does not pass the decider. So a `DEL` that finds no key may answer 0 and still erase a `SET` that was under way. The count is also the old, inexact one for free keys, in a `MULTI` with other writes, among 16 or more pipelined writes, and on a halted or full shard. Shorter runs are made in turn. With that bound at 64, a pipeline of 16 deletes took 14 ms in place of 0.9 ms, and the longest would have taken 14 s from another region.
+
+A delete that races a `SET` whose ID leads the home's clock may get `TRYAGAIN`.
+
+## What it costs
+
+These are medians of one plain caller on a dev cluster, on a busy machine. The far caller is in eu-west, and the home in us-east.
+
+| call | a58caa59 | free key | homed key, at home | homed key, far |
+| --- | --- | --- | --- | --- |
+| `SET` | 0.4 ms | 0.3 ms | 0.4 ms | 168 ms |
+| `EXPIRE` | 0.4 ms | 0.4 ms | 0.5 ms | 221 ms |
+| `DEL` | 0.4 ms | 0.4 ms | 0.7 ms | 233 ms |
+| `MSET` of two | 0.9 ms | 0.7 ms | 0.6 ms | 313 ms |
+
+In a cluster of one region, a plain `DEL` took 0.6 and 1.4 ms in two runs, in place of 0.35 ms. `home set` took 1.3 to 2 s. In return, the counter that is reset from another region was wrong 0 times of 20, and three callers took 0 of 200 one-time codes twice, against 43.
 
 ## What is left
 
@@ -62,6 +77,6 @@ A far region learns of a homed write that it has acknowledged by an announcement
 
 ## Checks
 
-`simulate -homes` sets, moves and frees prefixes under faults, among every kind of write on the same keys. Its oracle demands that a decision sees every write that was acknowledged before it, in any region, and that no two deletes count one value. `mutants homes` breaks the rule in each of its parts.
+`simulate -homes` sets, moves and frees prefixes under faults, among every kind of write on the same keys. Its oracle demands that a decision sees every write that was acknowledged before it, in any region, and that no two deletes count one value. `mutants homes` breaks the rule in 13 ways. Two more flaws were left out, since the simulator misses them: deciding a key that is about to be freed, which a test of the table catches, and giving a result a version below a delete in its own batch, which nothing does.
 
-The sweeps found three faults before the rule was released: a counted delete fell back to a replica that was not serving, a delete that yielded was counted twice, and marks that were sent again piled up.
+The sweeps found four faults before the rule was released: an atomic write had no time to ask a far scope for its free keys' versions, a counted delete fell back to a replica that was not serving, a delete that yielded was counted twice, and marks that were sent again piled up.
