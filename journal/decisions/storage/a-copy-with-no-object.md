@@ -78,4 +78,6 @@ With `-tags invariants`, every lookup among plain entries is compared with a cha
 
 A copy still costs 3.3 times the floor at its best, and twice at its worst. It touches about 22 lines, against ten: the entry's bytes a second time, its place in the index twice, its queue, its old history, and the classes of two blocks. In the profile, waiting for prefetches is about a quarter of settling, and no other function has a tenth.
 
+Batches of 16 in place of 32, and fetching blocks eight entries ahead in place of three, made no difference in four turns. Classes four times as coarse gained about 5%, which is within the noise, and would waste four times as much by rounding.
+
 What could still be tried: a few holes kept in each class itself, since two entries of one class in a batch miss on the second hole (about 80 ns); new keys written in the first pass; and a history of fixed layout, which would cost memory for every key.
