@@ -42,6 +42,8 @@ The first two builds collapsed in the first turn, with about 30,000 refusals eac
 
 So bytes gained about 0.3 µs, shared chunks 0.2, and the longer tail 0.2. The strides gained 0.05 in ticks, which is within the noise. Raw system calls for sockets, and an eventfd for the poller, came from a prototype that put them at 0.5 and 2% of a node by profile. Here the eventfd took the wait from 190 to 170 ns.
 
+On sixty machines, at fac2108d, nodes took 18 µs an operation. One profile of all sixty gives 1.6 of that to storing what arrives, 1.0 to sending, 0.8 to the journal and 0.14 to trimming. Looking up a relayed path and reading its kept batches took about 0.4. An index and a few lengths in the path now spare most of those reads, but that gain was not measured.
+
 ## What we did not build
 
 | option | why not |
@@ -63,7 +65,7 @@ A node's chunks are up to 64 KiB for each shard and region, and the unused ends 
 
 The simulator runs one seed in four with the short path off. A test plays 120 seeds both ways, and requires the same bytes in every message. For that the store is given objects in both, since its two forms may show different copies of one write.
 
-`go run ./internal/lab/sim/cmd/mutants replication` lays flaws over this path. Random schedules catch six: a log that keeps the message's memory, a chunk that is used twice, a late stamp left out at a peer or at the coordinator, a journal that gets entries before their stamps, and a run that is taken over a gap. The test of both ways catches three more: a short path that ignores dependencies, never spills, or takes every entry. Random schedules had missed those three.
+`go run ./internal/lab/sim/cmd/mutants replication` lays flaws over this path. Random schedules catch six: a log that keeps the message's memory, a chunk that is used twice, a late stamp left out at a peer or at the coordinator, a journal that gets entries before their stamps, and a run that is taken over a gap. The test of both ways catches three more: a short path that ignores dependencies, never spills, or takes every entry. Random schedules had missed those three. They also catch a replay that settles too early, and a story catches a stand-in that never learns its stamp.
 
 ## Wrong guesses
 
