@@ -188,8 +188,10 @@ func (s *repair) askHelp(h *help, node topology.NodeID, r stamp.Region, need, ma
 	if node == 0 || covered || age < spacing {
 		return false
 	}
+	if node != h.node || h.until != stamp.Never || age > lease { // or else it only renews
+		s.env.Counters.Repairs++
+	}
 	*h = help{node, s.env.Mono, need + margin}
-	s.env.Counters.Repairs++
 	s.wantUntil(node, r, wire.AllLogs, h.until)
 	return true
 }
@@ -214,7 +216,7 @@ func (s *repair) want(node topology.NodeID, r stamp.Region) {
 func (s *repair) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
 	o, m := &s.origins[r], &s.env.want
 	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
-	m.Standby = o.spared && node.Region() == r
+	m.Standby = o.spared && node.Region() == r && s.phase == wire.Active
 	m.Watermark, m.Purged, m.Absent, m.Depended = s.watermark[r], s.purged, s.neighbours.absent(), s.env.Restarts.Depended[r]
 	for j := range o.logs {
 		m.HeldBranches[j] = o.logs[j].branch()
