@@ -31,7 +31,7 @@ func (w *world) starve(m *machine, h hunger) (feed func()) {
 		}
 		gap := w.between(h.gap/4, h.gap*7/4)
 		if m.running() {
-			m.paused, m.disturbed = true, stamp.Never
+			m.paused, m.disturbed, m.starvedAt = true, stamp.Never, w.now+gap
 			w.undoAfter(gap, m.resume)
 		}
 		w.after(gap+w.between(ms, 3*ms), wait)

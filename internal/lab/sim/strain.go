@@ -14,6 +14,8 @@ type strain struct {
 	// roundsEnded is when the node last stopped keeping rounds, and waitedAt when it last
 	// had to wait for a processor.
 	roundsEnded, waitedAt stamp.Time
+	// starvedAt, unless zero, is when it last got a turn in a hunger.
+	starvedAt stamp.Time
 }
 
 // noteWaits gives the node many samples at once, so that its heartbeat
@@ -58,7 +60,8 @@ func (c *call) late(now stamp.Time) bool {
 	if c.op.Far {
 		return now-c.start > gateway.FarLimit+readWithin+queueWithin
 	}
-	if c.m.round == 0 && c.m.roundsEnded <= c.start || c.m.waitedAt < c.start-strainLasts {
+	starved := c.m.starvedAt != 0 && c.m.starvedAt >= c.start-strainLasts
+	if !starved && (c.m.round == 0 && c.m.roundsEnded <= c.start || c.m.waitedAt < c.start-strainLasts) {
 		return now-c.start > readWithin
 	}
 	return now-c.start > readWithin+queueWithin || c.op.TokenWait > readWithin

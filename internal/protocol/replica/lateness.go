@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // lateness is how much later than usual a peer's reports have been read of late. Either machine may be the cause.
 //
@@ -24,6 +27,7 @@ func (l *lateness) tick(mono, usual stamp.Time) {
 }
 
 // helpTakes returns how much longer than usual an answer from the quicker of the live peers would take.
+// A node that has just been held up has yet to read its links, and allows for that too.
 func (s *neighbours) helpTakes() stamp.Time {
 	least := stamp.Never
 	for _, j := range s.others() {
@@ -32,9 +36,9 @@ func (s *neighbours) helpTakes() stamp.Time {
 		}
 	}
 	if least == stamp.Never {
-		return 0
+		least = 0
 	}
-	return 2 * least
+	return 2 * max(least, s.env.Mono-s.env.TickDueAt-nodeview.IdleBeat)
 }
 
 // expects reports whether peer j has been heard as lately as its lateness allows.

@@ -29,7 +29,7 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 	if !o.spared && (o.offered == 0 || s.env.Now-o.offered < lead) {
 		return false
 	}
-	lead += max(s.neighbours.helpTakes(), s.env.Mono-s.env.TickDueAt) // links that are all late are read in any order
+	lead += s.neighbours.helpTakes() // links that are all late are read in any order
 	helper, best := s.bestPeer(r, 1<<r)
 	// A replica that is far behind has a backlog on its way; see awaitsBacklog.
 	if best-o.offered > lead && (o.spared || s.env.Now-s.watermark[r] < staleAfter) {
