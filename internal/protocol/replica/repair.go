@@ -48,18 +48,23 @@ type help struct {
 	askedAt, until stamp.Time
 }
 
-// delivered notes a message from the counterpart.
+// delivered notes entries from the counterpart.
 func (f *repairing) delivered(watermark stamp.Time, env *Env) {
+	f.direct, f.standbyAt = max(f.direct, watermark), 0
+	f.heard(watermark, env)
+}
+
+// heard notes any message of the direct stream.
+func (f *repairing) heard(watermark stamp.Time, env *Env) {
 	// One pause must not be taken for the usual wait.
 	if wait := min(env.Mono-f.directAt, 4*f.patience, maxPatience); wait > f.spacing {
 		f.spacing += (wait - f.spacing) / 4
 	} else {
 		f.spacing -= (f.spacing - wait) * wait / spacingMemory
 	}
-	f.direct, f.directAt, f.standbyAt = max(f.direct, watermark), env.Mono, 0
-	f.offered = max(f.offered, watermark)
+	f.offered, f.directAt = max(f.offered, watermark), env.Mono
 	// A direct stream that had a queue when it last spoke has probably not died.
-	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
+	f.patience = min(max(2*f.spacing, env.Now-f.offered-maxTrip/2, minPatience), maxPatience)
 }
 
 // seek asks neighbours for region r's writes, if its direct stream holds anybody up.
