@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -16,8 +17,16 @@ func TestAWriteBehindAMarkFailsOnlyInAnotherRegion(t *testing.T) {
 		f.answerWith(marking(7, "far:1"))
 		c, ctx := f.dial(t, client.Options{Addrs: []string{"n0:1", "far:1"}})
 		request, end := context.WithCancel(ctx)
-		testutil.Must(client.SessionFrom(ctx)).Answered(request, true)
+		session := testutil.Must(client.SessionFrom(ctx))
+		stream := session.Stream()
+		header := stream.Open()
+		session.Answered(request, stream)
 		must(t, c.Set(ctx, "k", nil, 0))
+		// A mark alone finds only what its region has made, and a homed key's write is made in its home.
+		pins := f.received("WP.PIN")
+		if got, want := pins[len(pins)-1].words[1:], []string{session.Export(), header}; !slices.Equal(got, want) {
+			t.Errorf("the last pin has %q, want %q", got, want)
+		}
 		for n := range 6 {
 			f.kill(fmt.Sprintf("n%d:1", n))
 		}

@@ -18,13 +18,6 @@ func (b *batch) run(ctx context.Context) error {
 	if err := ctx.Err(); err != nil || len(b.calls) == 0 {
 		return err
 	}
-	if a := b.pendingAnswer(); a != nil {
-		return b.runBehind(ctx, a)
-	}
-	return b.deliver(ctx)
-}
-
-func (b *batch) deliver(ctx context.Context) error {
 	c := b.client
 	now := c.clock.now()
 	if err := b.admit(now); err != nil {

@@ -22,7 +22,11 @@ func (r *reply) end() {
 		return
 	}
 	if (fixedNow || r.leftToEcho) && !client.InRequest(ctx) { // an outer layer's token is yet to come
-		r.session.Answered(ctx, r.leftToEcho)
+		var open *client.Stream
+		if r.leftToEcho {
+			open = r.stream
+		}
+		r.session.Answered(ctx, open)
 	}
 	if err == nil {
 		return

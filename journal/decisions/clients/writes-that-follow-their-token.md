@@ -18,6 +18,8 @@ Two open wrong answers had one shape: a token was fixed, the session wrote, and 
 
 The rule needs no knowledge of Echo. Only the outermost layer of the middleware applies it, since an inner one's token is not the last. A response that the handler had not begun still gets its mark inside Echo, because documented programs rely on that. The mark stands only for its own region, so a write behind it that an outage sends elsewhere now returns `ErrLateCall` too. We first tried to keep such a write at home, but a call has three ways abroad, and the test found one that we had missed.
 
+An independent model found a fourth: a homed key's write is made in its home, where the mark's region does not find it. So each write behind a mark is now followed by a pin, as in any stream. That fails only outside the mark's region.
+
 **Cost.** One allocation for a request, and one atomic load for a call. The refusal is slow: it comes after the client's timeout. A write in the background fails if outer middleware runs for longer than that.
 
 ## gRPC
