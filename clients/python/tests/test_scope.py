@@ -297,7 +297,10 @@ def test_task_has_the_session_that_started_it_while_that_is_open() -> None:
 
 
 def test_worker_has_its_starters_past_and_that_of_each_session_that_it_is_handed(fake: Fake) -> None:
-    """No client can tell this worker from a branch of its starter's own work. See journal/decisions/clients/python-never-guesses.md."""
+    """No client can tell this worker from a branch of its starter's own work.
+
+    See journal/decisions/clients/python-never-guesses.md.
+    """
 
     async def work(jobs: asyncio.Queue[Session]) -> list[list[bytes | None]]:
         job, cache, keys = await jobs.get(), fake.async_client, ["starter's", "job's"]

@@ -1,6 +1,7 @@
-"""Finds a server that stutters or crawls, by comparing its PINGs with another's. See journal/decisions/speed/the-right-witness.md.
+"""Finds a server that stutters or crawls, by comparing its PINGs with another's.
 
 The PINGs ride with calls, so they need no thread, and nobody waits for them.
+See journal/decisions/speed/the-right-witness.md.
 """
 
 import math
