@@ -129,6 +129,7 @@ func (rd *Reading) dependOn(e *mvcc.Entry) (committed bool) {
 		if e = rd.owner.StandIn(e); e == nil {
 			return false
 		}
+		rd.expose(e)
 	}
 	rd.Reply.Past.Merge(&e.Deps)
 	rd.Reply.Past.Raise(e.Origin, e.Safe)
