@@ -80,4 +80,6 @@ A copy still costs 3.3 times the floor at its best, and twice at its worst. It t
 
 Batches of 16 in place of 32, and fetching blocks eight entries ahead in place of three, made no difference in four turns. Classes four times as coarse gained about 5%, which is within the noise, and would waste four times as much by rounding.
 
-What could still be tried: a few holes kept in each class itself, since two entries of one class in a batch miss on the second hole (about 80 ns); new keys written in the first pass; and a history of fixed layout, which would cost memory for every key.
+Two entries of one class in a batch miss on the second hole. Looking for the hole again just before it is fetched gained 1% in 16 pairs of runs, and was left out.
+
+What could still be tried: new keys written in the first pass, and a history of fixed layout, which would cost memory for every key.
