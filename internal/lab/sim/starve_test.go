@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -140,6 +141,20 @@ func TestAStarvedMachineCatchesUpWhenTheLogsHaveRunOut(t *testing.T) {
 		w.keepsUp(nil, 200*ms, 50*ms, 150*ms)
 		if copies, paced := slow.counters().Copies, w.totals().Paced; copies == 0 || paced > 0 {
 			w.failf("it made %d copies, and %d writes were held back", copies, paced)
+		}
+	})
+}
+
+func TestAStarvedMachineBesideADeadOneHoldsNoOtherRegionsWriterBack(t *testing.T) {
+	starved(t, hunger{gap: 40 * ms, near: 500 * ms, far: 500 * ms}, asItIs, func(w *world, _ *machine, feed func()) {
+		defer feed()
+		w.runFor(second)
+		w.crashFor(w.regions[1][1], 7*second)
+		w.runFor(7*second - ms)
+		for _, m := range slices.Concat(w.regions[0], w.regions[2]) {
+			if paced := m.counters().Paced; paced > 0 {
+				w.failf("%v held %d writes back", m, paced)
+			}
 		}
 	})
 }

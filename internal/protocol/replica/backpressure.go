@@ -18,7 +18,7 @@ import (
 // Each region grants a window: what it applies in windowSpan.
 // A region that stands still, being cut off or copying, is left out, and the
 // backlog that it gathers meanwhile is excused. And a region is as far as two of
-// its replicas are, so one slow node slows nobody.
+// its replicas are, or as the better of two, so one slow node slows nobody.
 type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
@@ -47,7 +47,7 @@ func (f *follower) still(mono stamp.Time) bool {
 	return mono-f.movedAt > stillAfter
 }
 
-// noteReach takes a region's report of how far two of its replicas hold this one's writes.
+// noteReach takes a region's report of how far it holds this one's writes.
 func (s *writes) noteReach(f *follower, reach stamp.Time) {
 	if reach <= f.reach || s.phase != wire.Active {
 		return
@@ -75,11 +75,11 @@ func (s *writes) noteReach(f *follower, reach stamp.Time) {
 	s.setWindow()
 }
 
-// noteReached takes the reports that a peer has had. One counts only where this replica's
+// notePaces takes the reports that a peer has had. One counts only where this replica's
 // own counterpart is late with it, which may be all that is slow in that region.
-func (s *writes) noteReached(reached *stamp.Vector) {
-	for r, reach := range reached {
-		if f := &s.origins[r].inboundStream; reach > f.far.Reach+2*renewEvery && f.farAt != 0 {
+func (s *writes) notePaces(paces *stamp.Vector) {
+	for r, reach := range paces {
+		if f := &s.origins[r].inboundStream; reach > f.far.Pace+2*renewEvery && f.farAt != 0 {
 			s.noteReach(&f.follower, reach)
 		}
 	}

@@ -92,6 +92,15 @@ func (s *neighbours) hearsBothPeers() bool {
 // reach returns the middle one of the group's three watermarks for region r.
 func (s *neighbours) reach(r stamp.Region) stamp.Time { return s.middle(r, s.watermark[r]) }
 
+// pace is reach, but leaves out the slower of two replicas while the third is silent.
+func (s *neighbours) pace(r stamp.Region) stamp.Time {
+	others := s.others()
+	if s.hears(others[0]) && s.hears(others[1]) {
+		return s.reach(r)
+	}
+	return max(s.watermark[r], s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r])
+}
+
 func (s *neighbours) middle(r stamp.Region, mine stamp.Time) stamp.Time {
 	others := s.others()
 	x, y := s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r]
