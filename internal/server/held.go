@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
@@ -25,6 +26,8 @@ type held struct {
 	decisions [][]byte
 	// bytes is the size of the writes' keys and values, or of the decisions.
 	bytes int
+	// homes are those of the writes' keys.
+	homes topology.RegionSet
 }
 
 // heldRead says how a read is answered. The zero heldRead is a GET.

@@ -23,7 +23,8 @@ func (c *plainSession) holdWrite(q queued) error {
 	}
 	h, size := &c.held, q.size()
 	full := h.goesTogether() && h.bytes+size > maxTogetherBytes
-	if full || len(h.reads)+len(h.decisions) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+	homes := c.homesOf(keys)
+	if full || homes != 0 && h.homes&^homes != 0 || len(h.reads)+len(h.decisions) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
 	alone := q.verb == expireVerb && (len(h.keys) == 0 || !bytes.Equal(h.keys[len(h.keys)-1], keys[0]))
@@ -31,7 +32,7 @@ func (c *plainSession) holdWrite(q queued) error {
 		c.runHeld()
 	}
 	c.hold(keys)
-	h.writes, h.bytes = append(h.writes, q), h.bytes+size
+	h.writes, h.bytes, h.homes = append(h.writes, q), h.bytes+size, h.homes|homes
 	if alone {
 		c.runHeld()
 	}
@@ -41,8 +42,10 @@ func (c *plainSession) holdWrite(q queued) error {
 func (c *plainSession) runWrites() {
 	h := &c.held
 	switch {
-	case h.goesTogether() && !c.countsInTurn():
-		c.writeTogether()
+	case h.goesTogether():
+		if !c.writeAroundDelete() {
+			c.writeTogether()
+		}
 	case len(h.writes) == 1 || slices.ContainsFunc(h.writes, func(q queued) bool { return q.verb != setVerb || len(q.changes) > 1 }):
 		c.writeInTurn(false, nil, nil)
 	default: // SETs can share their first round

@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
 
@@ -15,11 +15,50 @@ func (c *pipeline) isHomed(key []byte) bool {
 	return m.Scopes.IsHomed(key, m)
 }
 
-// countsInTurn reports whether a run of plain writes has a DEL whose count must be exact. Only a DEL that is made by itself has that.
-func (c *plainSession) countsInTurn() bool {
-	return len(c.held.writes) < minBulkDeletes && slices.ContainsFunc(c.held.writes, func(q queued) bool {
-		return q.verb == delVerb && slices.ContainsFunc(q.changes, func(ch gateway.Change) bool { return c.isHomed(ch.Key) })
-	})
+// homesOf returns the regions that are the homes of some keys. One atomic write can have only one.
+func (c *pipeline) homesOf(keys [][]byte) (homes topology.RegionSet) {
+	if table := c.host.Map().Scopes; table.HasHomes() {
+		for _, key := range keys {
+			if r, homed := table.WrittenIn(key); homed {
+				homes |= 1 << r
+			}
+		}
+	}
+	return homes
+}
+
+// writeAroundDelete reports whether a run of writes has just one DEL, of homed keys, and if so makes that by itself.
+// Only then is its count exact. Several would take four rounds each, since they must become visible in order.
+func (c *plainSession) writeAroundDelete() bool {
+	whole := c.held
+	deletes := func(q queued) bool { return q.verb == delVerb }
+	at := slices.IndexFunc(whole.writes, deletes)
+	if at < 0 || slices.ContainsFunc(whole.writes[at+1:], deletes) || !slices.ContainsFunc(keysOf(whole.writes[at].changes), c.isHomed) {
+		return false
+	}
+	end := at + 1
+	for end < len(whole.writes) && whole.writes[end].verb == expireVerb { // these are of its key
+		end++
+	}
+	c.held = whole.writesIn(0, at)
+	c.runHeld()
+	c.held = whole.writesIn(at, end)
+	c.writeInTurn(false, nil, nil)
+	c.held = whole.writesIn(end, len(whole.writes))
+	c.runHeld()
+	c.held = whole
+	return true
+}
+
+// writesIn returns a copy of a part of a run of writes.
+func (h *held) writesIn(from, to int) held {
+	part := held{writes: slices.Clone(h.writes[from:to]), commands: h.commands[from:to]}
+	for i := from; i < to; i++ {
+		first, end := h.span(i)
+		part.keys = append(part.keys, h.keys[first:end]...)
+		part.ends, part.bytes = append(part.ends, len(part.keys)), part.bytes+h.writes[i].size()
+	}
+	return part
 }
 
 // retimesFreeKey reports whether WP.DO's command only changes the TTL of a free key, and makes an ordinary change of r if so.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
@@ -61,6 +62,55 @@ func TestOnlyOneDeleteTakesACode(t *testing.T) {
 			if callers.Wait(); taken.Load() != 1 {
 				t.Errorf("%q took the code %d times", take, taken.Load())
 			}
+		}
+	})
+}
+
+// Each read ends a run, so that the writes go to the home one by one.
+func TestAPipelineOfFarWritesThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
+	const ahead = 10
+	for _, last := range []string{"SET lock:a old", "DEL lock:a", "MSET lock:a old lock:b old", "GETSET lock:a old", "SET fare old"} {
+		withHomes(t, func(t *testing.T, c *virtualCluster, _, far *resptest.Conn) {
+			var input []byte
+			for i := range ahead {
+				input = resp.AppendCommand(resp.AppendCommand(input, "DEL", fmt.Sprint("lock:", i)), "GET", "seat")
+			}
+			words := strings.Fields(last)
+			far.Send(string(resp.AppendCommand(input, words...)))
+			time.Sleep(2 * maxStall)
+			second := c.talkTo(farRegion)
+			second.Expect("SET "+words[1]+" new", "+OK")
+			for range 2 * ahead {
+				testutil.NoError(t, far.Reply().Err())
+			}
+			far.Reply()
+			time.Sleep(time.Second)
+			if got := string(second.Do("GET", words[1]).Text); got != "new" {
+				t.Errorf("after %s, the key has %q", last, got)
+			}
+		})
+	}
+}
+
+func TestAPipelineOfFarWritesSharesItsTrips(t *testing.T) {
+	withHomes(t, func(t *testing.T, c *virtualCluster, _, _ *resptest.Conn) {
+		timed := func(commands ...[]string) time.Duration {
+			began := time.Now()
+			for _, reply := range exchange(t, c.connect(farRegion), commands...) {
+				testutil.NoError(t, reply.Err())
+			}
+			return time.Since(began)
+		}
+		var deletes, sets [][]string
+		for i := range 12 {
+			deletes, sets = append(deletes, []string{"DEL", fmt.Sprint("lock:", i)}), append(sets, []string{"SET", fmt.Sprint("lock:", i), "v"})
+		}
+		one := timed(deletes[0])
+		if many := timed(deletes...); many > 3*one {
+			t.Errorf("one delete took %v, and 12 took %v", one, many)
+		}
+		if many := timed(slices.Concat(sets, deletes[:1], sets)...); many > 6*one {
+			t.Errorf("one delete took %v, and one among 24 sets %v", one, many)
 		}
 	})
 }

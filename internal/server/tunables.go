@@ -87,8 +87,6 @@ const (
 	stretchBytes = 2 << 20
 	// minTogether is the fewest plain writes that take more rounds in turn than as one atomic write.
 	minTogether = 4
-	// minBulkDeletes is the same for a run that deletes homed keys. In turn, each of its DELs has an exact count, but takes four rounds.
-	minBulkDeletes = 16
 	// maxTogetherBytes is where logging each value twice costs more than the rounds saved.
 	maxTogetherBytes = 256 << 10
 	// maxLocalReadKeys is how many keys a run of reads from the node's own replicas takes.

@@ -16,7 +16,7 @@ import (
 type writeOrder struct {
 	// wroteUpTo covers the versions of the connection's plain writes.
 	wroteUpTo stamp.Time
-	// queued is how long its input may have waited behind plain reads, or a write that yielded or timed out.
+	// queued is how long its input may have waited behind plain reads, or a write that yielded, timed out or went to another region.
 	queued time.Duration
 	// yielded says that it was such a write. That wait follows a stall, so it counts however short.
 	yielded bool
@@ -95,7 +95,7 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 			o.wroteUpTo, o.own, gap.before = max(o.wroteUpTo, at), append(o.own, at), min(gap.before, at)
 		}
 	}
-	if len(o.own) == from || slices.ContainsFunc(step, (*request).timedOut) {
+	if len(o.own) == from || slices.ContainsFunc(step, (*request).timedOut) || slices.ContainsFunc(step, (*request).wroteAfar) {
 		o.queued, o.sinceCount = o.queued+took, o.sinceCount+took
 	}
 	if slices.ContainsFunc(step, (*request).Yielded) {
@@ -112,6 +112,9 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 func (r *request) timedOut() bool {
 	return errors.Is(r.Err, gateway.ErrTryAgain) && !r.Yielded() && !r.Overtaken()
 }
+
+// wroteAfar leaves out decisions. Far pipelines of those often share their keys, and too many would be refused.
+func (r *request) wroteAfar() bool { return r.Far && r.Kind != gateway.Decide }
 
 func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != gateway.Outbid }
 

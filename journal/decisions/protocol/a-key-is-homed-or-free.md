@@ -50,9 +50,15 @@ A plain `DEL` used to count by a read before its write, so two callers could bot
 | `DEL` is a decision. | Its tombstone would block later fills, have too low a version, and be refused by a halted shard. |
 | The decider only keeps a claim, and the gateway deletes. | A decision could come between the claim and the delete. |
 
-`SET` does not pass the decider. So a `DEL` that finds no key may answer 0 and still erase a `SET` that was under way. The count is also the old, inexact one for free keys, in a `MULTI` with other writes, among 16 or more pipelined writes, and on a halted or full shard. Shorter runs are made in turn. With that bound at 64, a pipeline of 16 deletes took 14 ms in place of 0.9 ms, and the longest would have taken 14 s from another region.
+`SET` does not pass the decider. So a `DEL` that finds no key may answer 0 and still erase a `SET` that was under way. The count is also the old, inexact one for free keys, in a `MULTI` with other writes, in a run of four or more pipelined writes that has another `DEL`, and on a halted or full shard.
+
+At first, runs of up to 63 writes were made in turn if they had a `DEL`. An independent model found those 6 to 11 times slower than before in one region, and 30 deletes took 5.8 s from another. Side by side they would be quick and exact, but a connection's writes must become visible in order: one may be the release of a lock on the other. So several deletes are one atomic write, as before, and only a lone one is taken out of its run. A run also ends where the home changes.
 
 A delete that races a `SET` whose ID leads the home's clock may get `TRYAGAIN`.
+
+## Pipelines that were given up
+
+The same model gave up a far pipeline, wrote its keys on another connection, and saw the pipeline undo that. [That was known](../../bugs/writes/a-write-behind-far-decisions.md) of decisions, and homes had extended it to every write. Now the time of a far ordinary write counts as a wait for the input behind it, so a later write is refused if another connection has written its key meanwhile. That also refuses callers who are still waiting. Time behind far decisions still does not count.
 
 ## What it costs
 
