@@ -40,3 +40,19 @@ func TestADecisionThatWasGivenUpAndLandsAtOnceLeavesALaterOne(t *testing.T) {
 		w.expectSeat("later")
 	})
 }
+
+func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
+	expectFailure(t, "a write that arrives after a mend", "wrong value", Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
+		var slow gateway.Op
+		counted := w.insist(w.regions[0][0], w.seatDecision("INCR"))
+		w.across(func(home, far *machine) {
+			slow = sentAfter(w.seatOp(gateway.Set, []byte("slow")), counted)
+			w.runFor(10 * ms)
+			w.insist(far, asStep(blindWrites["a delete"], w.stampAt(far), 0))
+			w.expectReply(home, w.seatDecision("INCR"), "2")
+		})
+		w.runFor(second)
+		w.insist(w.regions[0][0], slow)
+		w.expectSeat("slow")
+	})
+}

@@ -157,3 +157,21 @@ func TestPoolsAcknowledgeNothingThatTheirCoordinatorAloneHas(t *testing.T) {
 		w.expectPooled(m, 1)
 	})
 }
+
+// The third replica is silent, so the winner is secure only once it is on a disk. The oracle asks that at each answer.
+func TestPoolsAcknowledgeNoLoserBeforeItsWinnerIsSecure(t *testing.T) {
+	direct(t, Chaos, []int{3}, func(p *plan) { poolsAtOnce(p); p.syncTime = 4 * ms }, func(w *world) {
+		w.runFor(second)
+		m := w.machines[0]
+		w.pauseFor(w.machines[2], second)
+		w.runFor(100 * ms)
+		m.gathersUntil = w.now + ms
+		id := w.idAt(0)
+		loser := w.issue(gateway.Op{Kind: gateway.Set, ID: id}, 0, m, newSession(), nil)
+		w.send(loser, 0)
+		id.Time++
+		w.expect(nil, w.ask(w.issue(gateway.Op{Kind: gateway.Set, ID: id}, 0, m, newSession(), nil)))
+		w.expect(nil, loser)
+		w.expectPooled(m, 1)
+	})
+}

@@ -14,6 +14,7 @@ var writeMutants = []mutant{
 	{"poolKeepsLast", pool, "p.best.Write.Record.Version.Less(req.Write.Record.Version)", "true"},
 	{"poolAnswersEarly", pool, "\t\ts.acks.await(w, false)", "if w.past == nil { s.acks.await(w, false) } else { " +
 		"r := s.newReply(w.id, wire.OK); r.Past, r.Safe, r.Replica = *past, s.journal.lastFrom, wire.NoLog; s.env.Out.Reply(w.node, r) }"},
+	{"poolAnswersAtCommit", "protocol/replica/acks.go", "!syncs.Done(a.sync) {", "!syncs.Done(a.sync) && a.past == nil {"},
 	{"poolSharesValue", pool, "append(p.value[:0], req.Write.Record.Value...)", "req.Write.Record.Value"},
 	{"poolOfAnyWrite", pool, "w.Record.Flags == 0 && len(w.Record.History) == 0 &&", ""},
 
