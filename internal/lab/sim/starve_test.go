@@ -34,8 +34,9 @@ func starved(t *testing.T, h hunger, adjust func(*plan), story func(w *world, sl
 
 func (m *machine) counters() node.Counters { return m.node.Status().Counters }
 
-// keepsUp runs for a while, in which the other machines must show and hold all regions' writes within so long of their arrival.
-func (w *world) keepsUp(slow *machine, span, shown, held stamp.Time) {
+// keepsUp runs for a while, in which the other machines must show and hold all regions' writes soon after they could arrive.
+func (w *world) keepsUp(slow *machine, span stamp.Time) {
+	const shown, held = 50 * ms, 150 * ms
 	for end := w.now + span; w.now < end; w.runFor(50 * ms) {
 		for _, m := range w.machines {
 			for r := range w.regions {
@@ -57,16 +58,16 @@ func TestAStarvedMachineHoldsNobodyBackAndGetsNothingTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			starved(t, h, asItIs, func(w *world, slow *machine, feed func()) {
 				// The hunger begins at a stroke, which looks like a dead link until its bytes arrive.
-				w.keepsUp(slow, 2*second+2*h.far, 50*ms, 150*ms)
+				w.keepsUp(slow, 2*second+2*h.far)
 				before := slow.counters()
-				w.keepsUp(slow, 3*second, 50*ms, 150*ms)
+				w.keepsUp(slow, 3*second)
 				after := slow.counters()
 				if taken, repeated := after.Taken-before.Taken, after.Repeated-before.Repeated; taken == 0 || 20*repeated > taken {
 					w.failf("%d entries came again, beside %d new ones", repeated, taken)
 				}
 				feed()
-				w.keepsUp(slow, h.far+500*ms, 50*ms, 150*ms)
-				w.keepsUp(nil, 200*ms, 50*ms, 150*ms)
+				w.keepsUp(slow, h.far+500*ms)
+				w.keepsUp(nil, 200*ms)
 				if paced := w.totals().Paced; paced > 0 {
 					w.failf("%d writes were held back", paced)
 				}
@@ -125,7 +126,7 @@ func TestAStarvedMachineCatchesUpWhenTheLogsHaveRunOut(t *testing.T) {
 		}
 		narrow(into)
 		for range 12 {
-			w.keepsUp(slow, 500*ms, 50*ms, 150*ms)
+			w.keepsUp(slow, 500*ms)
 			for _, m := range w.machines {
 				// A replica keeps what one that is in touch lacks of the last two seconds, whatever the cap.
 				if got := m.node.Status().LogBytes; got > 32*logBytes {
@@ -137,8 +138,8 @@ func TestAStarvedMachineCatchesUpWhenTheLogsHaveRunOut(t *testing.T) {
 			p.window = backlogBytes
 		}
 		feed()
-		w.keepsUp(slow, 4*second, 50*ms, 150*ms)
-		w.keepsUp(nil, 200*ms, 50*ms, 150*ms)
+		w.keepsUp(slow, 4*second)
+		w.keepsUp(nil, 200*ms)
 		if copies, paced := slow.counters().Copies, w.totals().Paced; copies == 0 || paced > 0 {
 			w.failf("it made %d copies, and %d writes were held back", copies, paced)
 		}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,7 +79,7 @@ func TestARelayKeepsWhatARingHasNoRoomFor(t *testing.T) {
 	r := &relay{nodes: map[topology.NodeID]*guest{self: g}, guests: []*guest{g}}
 	const size = 64 << 10
 	address := addressOf(0, self, peer)
-	record := append(address[:], make([]byte, size)...)
+	record := slices.Concat(address[:], make([]byte, size))
 	for i := range uint32(2 * maxWaitingBytes / size) {
 		binary.LittleEndian.PutUint32(record[addressBytes:], i)
 		r.deliver(record)
