@@ -151,11 +151,11 @@ func TestUsualReadsThatShareASnapshotEachJudgeItsDeadline(t *testing.T) {
 		found := entry.together(snapshot)
 		w.expectAll(found, "held")
 		expires := found[0].Results[0].Expires
-		for entry.enter(); entry.clock() < expires-60; entry.enter() {
+		for entry.enter(); entry.clock() < expires-200; entry.enter() {
 			entry.leave()
 			w.runFor(20)
 		}
-		entry.gathersUntil = stamp.Never
+		entry.gathersUntil, entry.flushDue = stamp.Never, true // so that all go in one frame
 		var ops []*gateway.Op
 		for entry.leave(); len(ops) < 8; w.runFor(20) {
 			op := snapshot
@@ -164,7 +164,8 @@ func TestUsualReadsThatShareASnapshotEachJudgeItsDeadline(t *testing.T) {
 				ops = append(ops, &op)
 			}
 		}
-		entry.gathersUntil = 0
+		entry.gathersUntil, entry.flushDue = 0, false
+		entry.together()
 		w.expectAll(ops, "")
 	})
 }
