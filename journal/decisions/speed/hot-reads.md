@@ -22,6 +22,18 @@ The last has no threshold of heat and no timer. A node that works in rounds send
 
 A shared ask must not pass one session's claims to another. So it asks at the node's floor, and is answered as for a new session. It carries the riders' earliest times, so that the replica can tell that it would refuse none of them.
 
+## Results
+
+The same case, at 400,000 hot reads a second, on a noisy machine. No booking was aborted, and no answer was wrong. Nodes hedged from 39 to 424 times. 96% of the reads shared an ask, and a replica used about 4% of a core.
+
+| hot reads served a second | bystanders' p99, against the control | their p50 in ms, and the control's |
+| --- | --- | --- |
+| 399,000 | 1.39 times | 590, 172 |
+| 361,000, with 20 refusals (the host took 19% of the CPU) | 1.33 | 881, 222 |
+| 400,000 | 1.48 | 358, 169 |
+
+So bystanders' median is still two to four times the control's. The cause was not found, though the control carries half the load. With plain `GET`s the ratio was 1.69 and nothing was aborted, but only 28,000 a second were served: each of 15 connections has one run of at most 128 under way.
+
 ## What went wrong on the way
 
 A story with 20 ms of lag on every replica found three ways back to the flood. In each, 4,000 reads made from 2,000 to 11,000 asks.

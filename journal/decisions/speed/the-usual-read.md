@@ -52,9 +52,39 @@ The two parts of the prototype's fourth step were never measured apart. So the c
 
 **Whether a key has a value** was decided in three places, and a listing's copy ignored the values that a loss hides. `readrule.Sight` now decides for all three. The search for a vacant prefix keeps its own test, since a hidden value still takes room.
 
+## What it gained
+
+The aims were 100 functions for a forwarded read, and a cost near the bare cluster's. **Both were missed.** By coverage, on six nodes, a pipelined, forwarded `WP.GET` runs:
+
+| | a58caa59 | now |
+| --- | --- | --- |
+| functions | 349 | 289 |
+| statements | 2,388 | 1,450 |
+| of them, in `wire` | 1,020 | 36 |
+| in `gateway`, `node` and `usual` | 407 | 434 |
+| in `server` | 229 | 234 |
+| in `table` and `mvcc`, with prefetching | 207 | 279 |
+
+The saving is all in the codec. Most functions left are in `server` (58), `usual` (50), `mvcc` (35), `gateway` (29) and `table` (28).
+
+These compare dd6ec207 with this change alone, without PGO, in alternating turns on a quiet machine. The first four rows are of five machines of ten nodes, at 365,000 operations a second, with no wrong answer:
+
+| | before | after |
+| --- | --- | --- |
+| nodes, µs an operation | 21.3, 22.5, 22.2 | 18.6, 20.1, 19.9 |
+| relay | 2.3 to 2.4 | 2.4 to 2.5 |
+| generator | 11.3, 10.9, 10.8 | 9.4, 10.3, 10.1 |
+| booking, p50/p99 in ms | 171/295, 170/279, 166/279 | 133/219, 145/239, 139/233 |
+| `bench/cores.sh`, thousands of reads a second, one core | 377, 446, 440 | 423, 469, 365 |
+| four cores | 1,530, 1,770, 1,620 | 1,660, 1,520, 1,720 |
+
+So the nodes save about 11%, at most half of what the prototype did. One node still scales, and is no faster. On a noisy machine, a plain `GET` on six nodes went from 16.8, 14.9 and 12.9 µs to 12.7, 10.1 and 9.8 when 16 deep, and from 105, 94 and 87 to 98, 83 and 78 unpipelined. Gathering answers, shortening frames and an index of node names were within the noise: about 2% by profile, and 7% fewer bytes between machines.
+
+Sessions whose token has crossed a restart, or has an old era or a bypass, take the long path, even for a local read.
+
 ## Checks
 
-The simulator turns the path off in 15% of its rough schedules. It judges `WP.EACH` as parallel reads. `go run ./internal/lab/sim/cmd/mutants reads` lays flaws over the path.
+The simulator turns the path off in 15% of its rough schedules. It judges `WP.EACH` as parallel reads. `go run ./internal/lab/sim/cmd/mutants reads` lays 23 flaws over the path, and the simulator has caught 21. A property test catches `crowdNotJudged`. Three of the 21 survived until stories were written for them. `pastLeftOut` survived one run of 800 schedules, and was caught in another. The last, `anyEra`, survived the simulator, and only a unit test catches it.
 
 **The prototype's seed 831** said that an `Expire` gave its deadline to a later fill. That was the oracle's mistake. A change of TTL holds for every fill whose miss did not see its target. To tell which those were, the oracle raised the miss's cut by the session's recent writes of other keys, which a read does not fold. It now uses the cut.
 
