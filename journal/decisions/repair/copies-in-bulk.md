@@ -39,7 +39,7 @@ Three nodes of 3.3 GB had four cores each and one disk, under 21,900 checked ope
 | the same again, beside the next | 7.0; 6.6; 6.5 | 104; 144; 53 | 367; 27; 305 |
 | **by the delay of syncs too** | 6.8; 18.4; 6.3 | 52; 59; 42 | 48; 24; 23 |
 
-The sources were compacting their journals in all but the first row. In the run of 18.4 s, the copy fell to 50 MB/s for twelve seconds, and the p99 stayed near 60 ms meanwhile: so something else had slowed the disk.
+The sources were compacting their journals in all but the first row. In the run of 18.4 s, the copy fell to 50 MB/s for twelve seconds, and the p99 stayed near 60 ms meanwhile. We did not find why.
 
 ## Wrong guesses
 

@@ -36,7 +36,7 @@ An **image** is a file of checksummed blocks, which hold records exactly as the 
 | --- | --- |
 | Build a second table without the lock, and swap it in, as the prototype did | Not taken. It serves only an empty replica, so a copy of changes needs another way. It must also be taught the memory limit, eviction, spilling, archived tombstones and crossings, and needs an arena for each copy. |
 | Lend the replica's table to another goroutine for each step | Not built. It serves changes too, but some twenty callers would have to know that the table is away. |
-| **Join each step into the replica's own table, under the lock** | All of those work as they did. A step of 128 KiB holds the lock for about 0.1 ms. In a profile of a rebuild, the lock's part was 29% of the copier's CPU, and new huge pages took 34% on other threads. |
+| **Join each step into the replica's own table, under the lock** | All of those work as they did. In a profile of an early build on busy cores, the lock's part was 29% of the copier's CPU, or under 0.2 ms for a step of 128 KiB. New huge pages took 34%, on other threads. |
 | Load the images first, as named at a checkpoint's beginning | Not built. If the journal then ended before that checkpoint did, the store would have values without the mixed prefixes and losses that must precede them. |
 | Skip the journal, and take from peers all that changed since the image | Unsound. They have purged the tombstones of that time. |
 | Serve each shard as soon as its image is loaded | Not built. The disk is the limit, so the last shard would come no sooner, and recovery would have to allow for a node that has half started. After a copy, each shard does serve by itself. |
@@ -57,7 +57,7 @@ Two details carried much of the speed. Keys come in hash order, and so crowd the
 
 ## Checks
 
-The simulator writes images in about half of its schedules, loses unsynced ones, and damages others. Stories strike a rebuild with eight faults, and a checkpoint with three, at four stages each. `go run ./internal/lab/sim/cmd/mutants images` lays 14 flaws over the code. The first run caught 13, and a story was added for a missing dictionary.
+Most of the simulator's schedules send a shard's first records to an image already. It loses unsynced ones, and damages others. Stories strike a rebuild with eight faults, and a checkpoint with three, at four stages each. `go run ./internal/lab/sim/cmd/mutants images` lays 14 flaws over the code. The first run caught 13, and a story was added for a missing dictionary.
 
 ## Huge pages
 
