@@ -20,7 +20,8 @@ type pacing struct {
 	// usualDelay is that of calls before copying began, and earned the rate that has left it about so.
 	usualDelay float64
 	earned     int64
-	// usualSync is the node's SyncWait from before copying earned any.
+	// usualSync is the node's SyncWait of when copies last had earned nothing. If syncs stay slow
+	// once those have yielded, something else is the cause.
 	syncs     syncTimes
 	usualSync stamp.Time
 	progress  copyProgress
@@ -55,9 +56,11 @@ func (n *Node) paceCopies() {
 	n.followCopies(elapsed)
 	least := p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
 	full, delay := env.Tuning.CopyRate, max(n.gateway.Delay(), env.Repair.CopiersQueueing())
-	if sync := n.SyncWait(); env.Mono-p.began <= crowdSpan {
+	sync := n.SyncWait()
+	if p.earned < least && sync > 0 {
 		p.usualSync += (sync - p.usualSync) * min(elapsed, earnSpan) / earnSpan
-	} else if float64(sync) > syncFactor*float64(p.usualSync)+float64(delaySlack) {
+	}
+	if env.Mono-p.began > crowdSpan && float64(sync) > syncFactor*float64(p.usualSync)+float64(delaySlack) {
 		delay = stamp.Never
 	}
 	env.Repair.Copies.Rate = min(p.earn(least, full, delay, env.Mono, elapsed), full)

@@ -95,7 +95,8 @@ func bare() *Node {
 // The source has been one of two replicas, so each write has waited for its disk.
 func TestACopyInBulkYieldsToTheSyncsThatCallsWaitFor(t *testing.T) {
 	const mib, usual, beat = 1 << 20, ms, 4 * ms
-	for _, c := range []struct{ harmless, least, most int64 }{{1 << 40, 1000, 2100}, {400, 250, 550}, {0, 0, 0}} {
+	// The last disk turns slow whatever the copy does, so yielding would gain nothing.
+	for _, c := range []struct{ harmless, least, most int64 }{{1 << 40, 1000, 2100}, {400, 250, 550}, {40, 25, 55}, {0, 1000, 2100}} {
 		n := bare()
 		env := &n.env
 		env.Tuning, env.Mono = DefaultTuning(), gateway.MonoOrigin
@@ -104,6 +105,7 @@ func TestACopyInBulkYieldsToTheSyncsThatCallsWaitFor(t *testing.T) {
 			if at > crowdSpan && rate > c.harmless*mib {
 				took *= 3
 			}
+			n.gateway.CountReads(100)
 			n.pacing.syncs.begin(env.Mono, true)
 			n.pacing.syncs.end(env.Mono+took, false)
 			n.tickedAt, env.Mono = env.Mono, env.Mono+beat
@@ -113,6 +115,9 @@ func TestACopyInBulkYieldsToTheSyncsThatCallsWaitFor(t *testing.T) {
 		}
 		if got := env.Repair.Earned.Rate / mib; got < c.least || got > c.most {
 			t.Errorf("with a disk that takes %d MiB a second more, it has earned %d", c.harmless, got)
+		}
+		if n.pacing.usualDelay != 0 {
+			t.Errorf("slow syncs have made %.0f the usual delay of calls", n.pacing.usualDelay)
 		}
 	}
 }
