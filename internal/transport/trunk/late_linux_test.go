@@ -19,6 +19,7 @@ func TestATrunkDoesNotStallForAPeerThatIsOnlyBehind(t *testing.T) {
 	trunk := NewGroup(100, 1<<30).Add(e, e, false)
 	begin(c, nil)
 	trunk.beginSession(1)
+	trunk.path.heardAt = 0
 	trunk.ping(trunk.addLane(c, 0), 0)
 	c.Flush()
 	testutil.Eventually(t, "TCP has delivered it", func() bool { return trunk.delivered(time.Second) })
@@ -27,5 +28,8 @@ func TestATrunkDoesNotStallForAPeerThatIsOnlyBehind(t *testing.T) {
 	}
 	if !trunk.overdue(giveUpAfter + tickEvery) {
 		t.Error("it would wait for ever behind a proxy")
+	}
+	if trunk.path.heardAt = time.Second; !trunk.overdue(time.Second) {
+		t.Error("it waits for a peer that speaks on another lane")
 	}
 }
