@@ -26,7 +26,7 @@ Beside its old share, it gets a rate that the source **earns**. That starts afte
 
 - The source's calls take 1.25 times as long as before the copy, and 0.25 ms more.
 - Work at the copier queues for that long. Each request says so, since a new node has no "before" of its own.
-- The syncs that calls wait for take 1.5 times as long as in the copy's first second, and 0.25 ms more.
+- The syncs that calls wait for take 1.5 times as long as when the copy last had earned nothing, and 0.25 ms more.
 
 ## Each step's gain
 
@@ -37,9 +37,26 @@ Three nodes of 3.3 GB had four cores each and one disk, under 21,900 checked ope
 | images, with the old pacing | 20.1; 17.2; 17.2 | 32; 27; 33 | 32; 21; 24 |
 | in bulk, by the delay of calls, and with more checkpoints | 6.1; 6.8; 10.7 | 79; 57; 444 | 25; 602; 545 |
 | the same again, beside the next | 7.0; 6.6; 6.5 | 104; 144; 53 | 367; 27; 305 |
-| **by the delay of syncs too** | 6.8; 18.4; 6.3 | 52; 59; 42 | 48; 24; 23 |
+| by the delay of syncs too | 6.8; 18.4; 6.3 | 52; 59; 42 | 48; 24; 23 |
+| the same again, beside a58caa59 | 17.8; 6.1; 13.3 | 64; 45; 75 | 27; 25; 48 |
+| a58caa59 | 19.4; 18.6; 18.4 | 68; 75; 80 | 32; 21; 22 |
+| by the delay of syncs too, beside the next | 23.7; 7.0; 25.5 | 74; 57; 80 | 49; 26; 48 |
+| **learning anew what syncs take at the least rate** | 6.6; 7.0; 10.1 | 46; 48; 71 | 44; 28; 42 |
 
-The sources were compacting their journals in all but the first row. In the run of 18.4 s, the copy fell to 50 MB/s for twelve seconds, and the p99 stayed near 60 ms meanwhile. We did not find why.
+With more checkpoints, the sources were compacting their journals meanwhile. A trace of the slow runs showed syncs of 1.2 to 35 ms, against a usual 1.1, while the copy crawled at 15 MB/s a source. So it was not the cause, and calls gained nothing by its yielding. The last row's trial had a slip that turned the rule for calls off; their delay stayed at 0.1 to 0.3 ms, below its threshold. The host stole processors in the third turn of the last two rows.
+
+## At 9 GB
+
+One run of `bench/repair.sh --keys 5400000 --allow 0.25`, at 082dd313. Three nodes and the load shared 16 cores, and a disk that writes or reads a node's data in 4.9 s. With a node down the p99 was 24 ms. The run was stopped before its last check of every key.
+
+| job | seconds | aim | p99, ms; the aim is 48 | slowest read, ms; the aim is 100 |
+| --- | --- | --- | --- | --- |
+| crash | 11.5 | 9.6, twice the disk's | 98 | 37 |
+| back after 60 s | 16.7 | a rebuild's | 88 | 114 |
+| empty disk | 25.7 | 9.8 | 44 | 27 |
+| drain | 26.1 | 9.8 | 58 | 23 |
+
+A start reads as fast as it can, which here slows its peers' syncs. The copies ran at 340 MB/s, and we did not trace this run; those of 3.3 GB were held by the rule for syncs. Nodes with a disk each have not been measured. A new region of 3.3 GB had five of its eight shards when its run was stopped, 100 s after loading began.
 
 ## Wrong guesses
 

@@ -44,6 +44,20 @@ An **image** is a file of checksummed blocks, which hold records exactly as the 
 
 Two details carried much of the speed. Keys come in hash order, and so crowd the front of each growing segment: `Table.Reserve` gives one segment at a time its final size. And blocks reached huge pages before the kernel had made them, which took small ones that it then copied. That was 10% of the copier's CPU, under the lock, so `Arena.Fill` asks up to 16 MiB ahead. Neither was timed alone.
 
+## Figures
+
+Three nodes of 3.3 GB had four cores each and one disk, under the same load. The builds ran in turn, without PGO.
+
+| after a crash | a58caa59 | images |
+| --- | --- | --- |
+| seconds until ready, just after a bulk load, with nearly all in the segments | 8.0; 4.3; 4.5 | 4.9; 4.5; 4.9 |
+| just after a rebuild | 4.5; 3.9; 3.5 | 2.3; 1.6; 2.3 |
+| booking p99 of the median second, in ms, for the latter | 38; 38; 32 | 67; 117; 112 |
+
+Images loaded at 2.3 to 2.8 GB/s, and segments replayed at about 0.85. The quicker start takes more of the disk that its peers sync to, for a shorter time. With cores of its own, a58caa59 was far quicker than the first table led us to expect.
+
+**Sixty million keys** of 16 B took 4.9 GB on each of three nodes, which shared five busy cores with 3,000 checked operations and 5,000 overwrites a second. Journals were in memory. In one run, a start took 51 s with a checkpoint under way, 19 s just after a rebuild, and 15 s after 70 s away. The rebuild took 129 s, held back by its pacing. A checkpoint took 160 s at about 35 million keys. Every key then had its last write. No profile showed a step that grows faster than the data. An hour of overwrites and expiry was not run.
+
 ## What it costs
 
 - **A large node writes 3.5 bytes to its disk for each that it takes,** where it wrote about 1.6. At the main job's peak that is 70 MB/s. Compacting at 100% of the state would write 2, and have a start read 2.2 times the state.
