@@ -72,5 +72,5 @@ It may yet pay where a round trip is 1 ms or more, with TLS, or where a copy tak
 ## What is left
 
 - An active replica's copy is never in bulk, since it shows its records at once. So a node that was paused or cut off, and not restarted, still gets 128 MiB a second from each source.
-- A new region's founder copies from afar, and its peers only then copy from it.
+- **A new region is still slow.** Its founder copies from afar, and its peers only then copy from it. On five busy cores, 1.2 GB took 30 s for the first part, and the peers then got 30 MB/s each. One likely cause is that the founder has been copying since its start, so its usual delay is zero, and it earns nothing. It should learn that delay whenever it is no source.
 - A copy that is broken off begins its shard again.
