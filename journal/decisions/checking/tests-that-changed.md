@@ -723,3 +723,27 @@ An independent model found it as strict. By its draws, a slowdown of 2.5 times n
 ## The excuse for a lapsed far write is gone
 
 The oracle's allowance of 88584a1d and 1650fb17 is taken out, since it could hide a needless delay. So [that false alarm](../../bugs/decisions/three-leads-that-were-no-bugs.md) is back: 18 of 45,000 new schedules with scopes had it at 92192ddb. The sweeps of 3ada8fd6 and 8780055e ran with the allowance, and would have had more failures without it.
+
+## A check of the changes since a58caa59
+
+An independent model read every change to an existing test, to the oracle and to `test/witness`. Those that are not below only add cases, follow a rename, or give a prefix the home that it now needs. No limit, load or seed of `test/faults` changed.
+
+| change | verdict |
+| --- | --- |
+| The oracle takes a pooled write's winner in its place (82bc4a33) | As strict as the promise. The winner must be higher, secure, logged during the call, and within the loser's token with its dependencies. An ordinary write that is answered too early still fails at the third seed. **But the rule is seldom reached:** 7 times in 600 schedules. Answering losers at the commit, before the third replica or the disk, passed those and every story of pools. `TestPoolsAcknowledgeNoLoserBeforeItsWinnerIsSecure` now fails for it. |
+| `forgetAnnouncements`, with `-homes` | **A new excuse,** for a known issue: a plain read may miss a far homed write after two starts. It is wider than that issue, since the two machines need only share a region, and not a group. Without it, 2 of 3,000 schedules fail. One was read, and has a whole region's crash. |
+| A miss covers its cut, and not its token's recent writes (d047e32f) | Looser, and right by reading: a read folds only its own keys' writes. It bears only on a change of TTL beside two fills. |
+| A read on a starved machine may be late | A new excuse for a new fault, with the limit that rounds already had. |
+| Decisions must see blind writes of every region, and counted deletes must have found a value | Stricter. An atomic write across homes and a decision on a free key may be refused, each only if the keys have been so. |
+| The simulator's `WP.EACH` | Each key is judged as a lone read, as the manual says. It takes 30% of the reads of several keys, so fewer snapshots are judged. |
+| About fifty stories run with `crossing` | Their assertions are the same, but in a state that no user can reach any more. They guard overruling, and say nothing of homes. |
+| Six expected failures of decisions | Five became ordinary tests with homes, one under another name. `TestAWriteBelowAnOverruledMessageIsNotLost` was deleted while its known issue stayed, and is back. |
+| `TestAHoldOutlastsADeleteThoughAnEarlierHomeHasStartedFromCopies` and `TestARestoreNamesARowThatADecisionInAnotherRegionMissed` | Their races across a cut are refused now. The second no longer has a cut. |
+| `TestAScopesOtherRegionFinishesNoWriteThatIsFinished` | Looser only for another region's entries that a peer passes on, which are no second write. |
+| `test/witness` | A decision that is told to run `home set` is retried, for as long as any refusal, and even after the home was given. A note's write is homed, so a refusal of it is no longer judged. Holds now also follow another region's set and delete. Only the shoppers' keys are homed, so **no ordinary session of it writes a homed key.** |
+| The suites of Python and Node.js | They run with every key homed. So **they no longer try those clients on free keys,** which are the default. [One such run](../../measurements/breaking-the-short-paths-and-homes.md) of Python's found a change that the changelog lacked. |
+| `test/upgrade` | Stricter: it has a58caa59 too, and gives homes only to the prefixes that it goes on deciding. The five tests of old journals that left `wal`, `wire` and `node` have successors in `upgrade` and `wal`, which we matched only by name. |
+| Tests of reading another process's store | Gone with that code. |
+| The Go client's test of rounds | It reads many keys of the same two slots, since two hot keys now take another route. Its limits are the same. |
+| Echo's and gRPC's three expected failures | Ordinary tests now. The first is met by a refusal. |
+| A copy in bulk beside a disk that is slow anyway; doubts in vain | Both tests are new, and changed with their rules. |
