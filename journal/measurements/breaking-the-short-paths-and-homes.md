@@ -15,7 +15,7 @@ An independent model read the new code, and ran real processes from b1001445 to 
 | `WP.SYNC` with a region's mark misses a homed write that the region has acknowledged, since another made it. | The record below, once | Streams pin their past, and were right. A write of Echo's error handler [is now pinned too](../decisions/clients/writes-that-follow-their-token.md), and the manual says where such a write counts. |
 | A lock arrives ahead of its data. | A script | [Open](#a-lock-that-arrives-ahead-of-its-data). |
 | Racing constants of Django's `get_or_set` leave a miss on a free key, where a58caa59 kept the first. | The Python suite, run with no homes | The manual had that. The changelog and the known issues now do too. |
-| After a real cut on a busy machine, one node refuses a far scope's calls for a second or two. | `relays.sh` | [Open](#refusals-after-a-cut). |
+| After a real cut on a busy machine, one node refuses a far scope's calls for a second or two. | `relays.sh` | [Fixed](#refusals-after-a-cut). |
 
 [The changes to tests](../decisions/checking/tests-that-changed.md#a-check-of-the-changes-since-a58caa59) have verdicts of their own.
 
@@ -42,7 +42,7 @@ With `FAULTS=cut_region`, `relays.sh` cuts the regions apart with a firewall, so
 | the same, with cuts alone | 9 | 36 |
 | the same, once the machine had calmed | 12 | 0 |
 
-So it takes load too, and the run of a58caa59 may have had less. Whether the new patience is the cause is not shown. No answer was wrong.
+So it takes load too, and for a moment we doubted that it was new. The author of that patience then reproduced it and fixed it: six cuts side by side gave 112 refusals before, and none after. No answer was wrong.
 
 ## What it ran
 
