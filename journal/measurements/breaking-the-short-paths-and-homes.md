@@ -4,7 +4,7 @@
 - State: open
 - Commit: 082dd313
 
-An independent model read the new code, and ran real processes from b1001445 to 082dd313. They had four or five cores of a machine whose load was 50 to 100, so time limits were not judged. No acknowledged write was lost, and no node crashed.
+An independent model read the new code, and ran real processes from b1001445 on. They had four or five cores of a machine whose load was 50 to 100, so time limits were not judged. No acknowledged write was lost, and no node crashed.
 
 ## What it found
 
@@ -62,6 +62,8 @@ An **eager** build pools from a key's first write, puts every record in an image
 | The scripts of bugs that 2ca5181a had, with every key homed | Their own | 85 pass. Two still fail as in a58caa59: the expired key that comes back, and relays behind a forgetful firewall. One needs a newer Node.js. |
 | 81 of the scripts of earlier bugs | Their own | 78 pass, and three could not run. |
 | The Python suite, with no homes | None | 444 pass. Of the 26 that fail, 25 make a decision, and get the error that names `home set`. |
+
+After the fixes, on the code after fb2fd4ba, two more runs had 120,000 mixed calls and 403,000 hot writes, one with two faults at a time. Another had 1,316 rounds of deletes. None found anything.
 
 **A false alarm.** The first run of the 18 clients reported 83 stale reads. Its IDs followed the `TIME` of nodes that had just started, and so went back. With IDs that only rise, the next run had none, through four kills of every node.
 

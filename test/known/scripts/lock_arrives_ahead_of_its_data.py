@@ -6,6 +6,7 @@ A release carries only its own connection's past. CONTROL=1 uses one connection 
 
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import wp
@@ -19,7 +20,8 @@ def work(number: int) -> None:
     lock = wp.Conn(addrs[number % 3])
     data = lock if wp.CONTROL else wp.Conn(addrs[(number + 1) % 3])
     while time.monotonic() < end and not missed.is_set():
-        reply = lock.do("SET", "lock:ledger", number, "NX", "EX", 600)
+        holder = uuid.uuid4()
+        reply = lock.do("SET", "lock:ledger", holder, "NX", "EX", 10)
         if reply is None:
             time.sleep(0.002)
             continue
@@ -29,7 +31,7 @@ def work(number: int) -> None:
             entry = f"ledger:{len(entries)}"
             assert data.patiently("SET", entry, number) == "OK"
             entries.append(entry)
-        lock.patiently("DELIFEQ", "lock:ledger", number)
+        lock.patiently("DELIFEQ", "lock:ledger", holder)
         time.sleep(0.15)
 
 
