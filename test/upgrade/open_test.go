@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -145,24 +146,35 @@ func start(t *testing.T, binary, dir string, flags ...string) *dev.Cluster {
 // at once; a new session may have to wait for the other region.
 func (f fixture) checkAll(t *testing.T, cluster *dev.Cluster, expected []expectation) {
 	t.Helper()
-	for i, n := range cluster.File().Nodes {
-		c := dial(t, n)
-		for _, want := range expected {
-			if want.Read != "" && f.inPlace && i == 0 { // copied directories halt decisions
-				testutil.NoError(t, want.checkDecided(c, "WP.DO", want.Token))
-			}
-			session, err := client.Import(want.Token)
-			testutil.NoError(t, err)
-			err = want.check(c, session.Export())
-			if err != nil && (!f.unproven || !strings.Contains(err.Error(), "LOST")) {
-				t.Fatal(err)
-			}
-			testutil.Eventually(t, fmt.Sprintf("a new session reads %s on %s", want.Key, n.Name), func() bool { return want.check(c, "new") == nil })
-			testutil.NoError(t, want.checkRow(c))
-			if want.Expires > c.nowMillis()+patience.Milliseconds() {
-				if got := c.do("PEXPIRETIME", want.Key).Int; got != want.Expires {
-					t.Fatalf("%s: %s expires at %d, want %d", n.Name, want.Key, got, want.Expires)
-				}
+	nodes := cluster.File().Nodes
+	f.checkNode(t, nodes[0], expected, f.inPlace) // copied directories halt decisions
+	var others sync.WaitGroup
+	for _, n := range nodes[1:] {
+		others.Go(func() { t.Run(n.Name, func(t *testing.T) { f.checkNode(t, n, expected, false) }) })
+	}
+	if others.Wait(); t.Failed() {
+		t.FailNow()
+	}
+}
+
+func (f fixture) checkNode(t *testing.T, n clusterfile.Node, expected []expectation, decide bool) {
+	t.Helper()
+	c := dial(t, n)
+	for _, want := range expected {
+		if want.Read != "" && decide {
+			testutil.NoError(t, want.checkDecided(c, "WP.DO", want.Token))
+		}
+		session, err := client.Import(want.Token)
+		testutil.NoError(t, err)
+		err = want.check(c, session.Export())
+		if err != nil && (!f.unproven || !strings.Contains(err.Error(), "LOST")) {
+			t.Fatal(err)
+		}
+		testutil.Eventually(t, fmt.Sprintf("a new session reads %s on %s", want.Key, n.Name), func() bool { return want.check(c, "new") == nil })
+		testutil.NoError(t, want.checkRow(c))
+		if want.Expires > c.nowMillis()+patience.Milliseconds() {
+			if got := c.do("PEXPIRETIME", want.Key).Int; got != want.Expires {
+				t.Fatalf("%s: %s expires at %d, want %d", n.Name, want.Key, got, want.Expires)
 			}
 		}
 	}
