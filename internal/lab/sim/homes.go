@@ -191,15 +191,6 @@ func (w *world) rightlyAcrossHomes(c *call) bool {
 	return errors.Is(c.op.Err, gateway.ErrAcrossHomes) && bits.OnesCount8(w.homesOf(c.keys...)) > 1
 }
 
-// forgetAnnouncements follows a start of a machine while another of its region is down or starting. Replicas keep in
-// memory only which writes of other homes their region has acknowledged, so plain reads may then lag behind those.
-func (w *world) forgetAnnouncements(m *machine) {
-	if w.opts.Homes && slices.ContainsFunc(w.regions[m.region], func(o *machine) bool { return o != m && (o.node == nil || o.rebuilding()) }) {
-		kept := w.acked[m.region].Without(w.announced)
-		w.acked[elsewhere], w.acked[m.region] = w.acked[elsewhere].Or(w.acked[m.region].Without(kept)), kept
-	}
-}
-
 // teach gives machines the latest map at once, as the operator's command does at its end.
 func (w *world) teach(machines ...*machine) {
 	for _, m := range machines {

@@ -4,10 +4,11 @@ import (
 	"math"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// A plain read must show a decision that another region has made for a plain caller in this one. Nodes learn
-// of the floor at different moments, so the caller's node announces the decision's past to the key's group.
+// A plain read must show a write or a decision that another region has made for a caller in this one. Nodes learn
+// of the floor at different moments, so the caller's node announces its past to the key's group.
 //
 // A replica takes that once its own floor covers it, so that no reader comes to depend on what other shards
 // lack. It answers when a peer has echoed a report that carries it. Two replicas then know, and a fresh read
@@ -23,8 +24,23 @@ func (s *reads) announce(req *wire.Request) (fresh uint64) {
 		return unannounced
 	}
 	past[s.home] = 0
-	s.group.announced.Merge(&past)
+	s.group.takeAnnounced(&past)
 	return s.group.askFresh()
+}
+
+// takeAnnounced journals an announcement before anyone can hear that the replica has it. It waits for no sync.
+func (s *group) takeAnnounced(past *stamp.Vector) {
+	if !s.announced.Covers(past) {
+		s.announced.Merge(past)
+		s.journalAnnounced()
+	}
+}
+
+func (s *group) journalAnnounced() {
+	if s.announced != (stamp.Vector{}) {
+		s.journal.note(&wire.Announced{Past: s.announced})
+		s.env.Promised = true
+	}
 }
 
 // withAnnounced returns a request, or for a fresh one that would miss an announcement, a copy whose token covers that.
