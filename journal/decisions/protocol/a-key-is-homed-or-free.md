@@ -79,7 +79,7 @@ Waiting deletes are gone. **Overruling and mends stay.** Inside the home, three 
 
 A write that got no answer can still land after a later decision.
 
-A far region learns of a homed write that it has acknowledged by an announcement, which replicas keep only in memory. If two of them restart, a plain read there can miss the write until it arrives.
+A far region learns of a homed write that it has acknowledged by an announcement. Replicas [journal that, but do not sync it](../../bugs/recovery/an-announcement-that-a-restart-forgot.md).
 
 ## Checks
 
