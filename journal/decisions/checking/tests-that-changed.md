@@ -731,7 +731,7 @@ An independent model read every change to an existing test, to the oracle and to
 | change | verdict |
 | --- | --- |
 | The oracle takes a pooled write's winner in its place (82bc4a33) | As strict as the promise. The winner must be higher, secure, logged during the call, and within the loser's token with its dependencies. An ordinary write that is answered too early still fails at the third seed. **But the rule is seldom reached:** 7 times in 600 schedules. Answering losers at the commit, before the third replica or the disk, passed those and every story of pools. `TestPoolsAcknowledgeNoLoserBeforeItsWinnerIsSecure` now fails for it. |
-| `forgetAnnouncements`, with `-homes` | **A new excuse,** for a known issue: a plain read may miss a far homed write after two starts. It is wider than that issue, since the two machines need only share a region, and not a group. Without it, 2 of 3,000 schedules fail. One was read, and has a whole region's crash. |
+| `forgetAnnouncements`, with `-homes` | **A new excuse,** for a known issue: a plain read may miss a far homed write after two starts. It is wider than that issue, since the two machines need only share a region, and not a group. Without it, 2 of 3,000 schedules fail. One was read, and has a whole region's crash. It hid [a stale read](../../bugs/recovery/an-announcement-that-a-restart-forgot.md), and has been taken out. |
 | A miss covers its cut, and not its token's recent writes (d047e32f) | Looser, and right by reading: a read folds only its own keys' writes. It bears only on a change of TTL beside two fills. |
 | A read on a starved machine may be late | A new excuse for a new fault, with the limit that rounds already had. |
 | Decisions must see blind writes of every region, and counted deletes must have found a value | Stricter. An atomic write across homes and a decision on a free key may be refused, each only if the keys have been so. |
