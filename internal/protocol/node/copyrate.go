@@ -70,7 +70,8 @@ func (n *Node) paceCopies() {
 // earn returns a rate from least up, given the present delay of calls. It passes full only as far as copies use it.
 func (p *pacing) earn(least, full int64, delay, now, elapsed stamp.Time) int64 {
 	switch {
-	case p.began == now: // nothing is being copied
+	// A node that has only taken copies since its start, as a new region's founder has, must learn its delay too.
+	case p.began == now, p.progress.shards > 0 && p.sourced.rate < noSourceRate:
 		p.usualDelay += (float64(delay) - p.usualDelay) * float64(min(elapsed, trafficSpan)) / float64(trafficSpan)
 		p.earned = 0
 	case float64(delay) > delayFactor*p.usualDelay+float64(delaySlack):

@@ -121,3 +121,18 @@ func TestACopyInBulkYieldsToTheSyncsThatCallsWaitFor(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasTakenCopiesSinceItsStartEarnsARateAsASource(t *testing.T) {
+	const mib, beat = 1 << 20, 4 * ms
+	var p pacing
+	var rate int64
+	for now := beat; now < 15*stamp.Second; now += beat {
+		if p.stepAt, p.progress.shards = now, 1; now > 10*stamp.Second {
+			p.progress.shards, p.sourced.rate = 0, rate
+		}
+		rate = p.earn(2*mib, 128*mib, ms, now, beat)
+	}
+	if rate < 128*mib {
+		t.Errorf("its calls take no longer than before, yet it sends %d MiB a second", rate/mib)
+	}
+}

@@ -187,6 +187,8 @@ const (
 	earnSpan, yieldSpan     = 300 * ms, 100 * ms
 	// Nor may the syncs that calls wait for take over syncFactor times as long, in a mean of about syncSamples.
 	syncFactor, syncSamples = 1.5, 16
+	// Below noSourceRate, in bytes a second, a node counts as the source of no copy.
+	noSourceRate = 1 << 10
 	// A crowd tends to come to a source in the first crowdSpan of a copy, which earns nothing.
 	crowdSpan = stamp.Second
 

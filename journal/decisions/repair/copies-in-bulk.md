@@ -56,11 +56,12 @@ One run of `bench/repair.sh --keys 5400000 --allow 0.25`, at 082dd313. Three nod
 | empty disk | 25.7 | 9.8 | 44 | 27 |
 | drain | 26.1 | 9.8 | 58 | 23 |
 
-A start reads as fast as it can, which here slows its peers' syncs. The copies ran at 340 MB/s, and we did not trace this run; those of 3.3 GB were held by the rule for syncs. Nodes with a disk each have not been measured. A new region of 3.3 GB had five of its eight shards when its run was stopped, 100 s after loading began.
+A start reads as fast as it can, which here slows its peers' syncs. The copies ran at 340 MB/s, and we did not trace this run; those of 3.3 GB were held by the rule for syncs. Nodes with a disk each have not been measured. Before the mend for founders below, a new region of 3.3 GB had five of its eight shards when its run was stopped, 100 s after loading began.
 
 ## Wrong guesses
 
 - **The delay of calls was taken to cover a slow disk.** It counts only calls that go to other nodes, and three nodes hold every key themselves. With a replica away, each write waits for a sync, and nothing measured that.
+- **Every source was taken to have a "before".** A new region's founder has copied since its start, so its usual delay was zero, and it earned nothing: its peers got 70 MB/s each. It now learns that delay while it is no source. Adding a region of 1.7 GB, with no delay between the two and four cores a node, took over 40, 32.4 and 32.2 s before, and 11.0, 18.4 and 13.8 s after. The booking's p99 stayed under 20 ms.
 - **The copier first asked for bulk only while it had processors to spare.** A machine in rounds then never got it, which is every machine at peak.
 
 ## No connection of its own
@@ -72,5 +73,5 @@ It may yet pay where a round trip is 1 ms or more, with TLS, or where a copy tak
 ## What is left
 
 - An active replica's copy is never in bulk, since it shows its records at once. So a node that was paused or cut off, and not restarted, still gets 128 MiB a second from each source.
-- **A new region is still slow.** Its founder copies from afar, and its peers only then copy from it. On five busy cores, 1.2 GB took 30 s for the first part, and the peers then got 30 MB/s each. One likely cause is that the founder has been copying since its start, so its usual delay is zero, and it earns nothing. It should learn that delay whenever it is no source.
+- A new region's founder copies from afar, and its peers only then copy from it. That has not been timed over a long link.
 - A copy that is broken off begins its shard again.
