@@ -34,6 +34,8 @@ func TestASessionOutlivesItsLastLaneWhileAHelloAwaitsItsAnswer(t *testing.T) {
 		t.Fatal("the session has ended")
 	}
 	trunk.tick(tickEvery)
+	trunk.mu.Lock()
+	defer trunk.mu.Unlock()
 	trunk.dials.greeting--
 	if trunk.endIfLaneless(net.ErrClosed); trunk.session != nil {
 		t.Error("the session outlived the hello")
