@@ -63,7 +63,7 @@ An **eager** build pools from a key's first write, puts every record in an image
 | 81 of the scripts of earlier bugs | Their own | 78 pass, and three could not run. |
 | The Python suite, with no homes | None | 444 pass. Of the 26 that fail, 25 make a decision, and get the error that names `home set`. |
 
-After the fixes, on the code after fb2fd4ba, two more runs had 120,000 mixed calls and 403,000 hot writes, one with two faults at a time. Another had 1,316 rounds of deletes. None found anything.
+After the fixes, on the code after fb2fd4ba, two more runs had 120,000 mixed calls and 403,000 hot writes, one with two faults at a time. Another had 1,316 rounds of deletes. A last one at 024c417e upgraded three killed regions of a58caa59 under load, and had 66,000 calls. None found anything.
 
 **A false alarm.** The first run of the 18 clients reported 83 stale reads. Its IDs followed the `TIME` of nodes that had just started, and so went back. With IDs that only rise, the next run had none, through four kills of every node.
 

@@ -747,3 +747,6 @@ An independent model read every change to an existing test, to the oracle and to
 | The Go client's test of rounds | It reads many keys of the same two slots, since two hot keys now take another route. Its limits are the same. |
 | Echo's and gRPC's three expected failures | Ordinary tests now. The first is met by a refusal. |
 | A copy in bulk beside a disk that is slow anyway; doubts in vain | Both tests are new, and changed with their rules. |
+| `test/upgrade` checks its nodes side by side | As strict. Each node gets the same checks, and the first still decides before the others read. |
+
+That reading goes up to 024c417e. One change to an existing test was its own: `TestAWriteBehindAMarkFailsOnlyInAnotherRegion` keeps its assertions, and also demands a pin. No other model has read that.
