@@ -39,3 +39,7 @@ A `DEL` can answer 0 and still erase a `SET` that was under way. That breaks no 
 | `-homes -seed 816` | 082dd313, and with the fix | **Open.** A session gets lasting `TRYAGAIN` after its region has crashed twice. A snapshot just after the first restart gave it the view's local time, which was a guess and lay in the outage. The likely place is `overlay` in gateway/marks.go, for a marked value that has expired. That code is as in a58caa59. |
 | `-homes -seed 1000645` | both | **Open.** A plain `DEL` in its key's home gets `TRYAGAIN` after 41 ms, while one replica is paused and two `SET`s race it. |
 | `-homes -seed 1001573` | both | **Open, and not traced.** A far plain `DEL` gets `TRYAGAIN` after 1.3 s, at a node whose replicas were moved. |
+| `-homes -decisions -scopes -seed 4101336` | both | **Open.** The oracle reports a false miss, but nothing is lost. The nodes evict at 512 KB, and the oracle allows that only after a squeeze. One group logged about 2,000 entries in 0.3 s, and each replica then evicted its five keys. Those that were read were deciders' claims and proposals. Why they came so fast is not known. |
+| `-homes -decisions -seed 2101200` | both | **Open, and not traced.** A decision gets `ERR` for a key with no home, which the oracle takes for homed. The other region had been retired, and the key's rule removed 4 ms before. |
+
+With the fix, 19,000 new schedules ran with `-homes`, `-decisions` and their mixes with each other and with `-scopes`. The last four in the table failed, and none had a stale read.
