@@ -159,3 +159,29 @@ func TestAStarvedMachineBesideADeadOneHoldsNoOtherRegionsWriterBack(t *testing.T
 		}
 	})
 }
+
+// Two pauses each hold up one stream between the regions. Just after them, crashes end all but one of the streams.
+func TestAPauseLeavesNoStreamStandingBy(t *testing.T) {
+	for name, paused := range map[string][2]int{"the sender": {1, 0}, "the receiver": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			flow(t, []int{3, 3}, asItIs, func(w *world) {
+				from, to := w.regions[1], w.regions[0]
+				const lag = 100 * ms
+				for _, p := range pipesBetween(from, to) {
+					p.lag, p.back.lag = p.lag+lag, p.back.lag+lag
+				}
+				w.load(from[1], 1e6, 3*ms)
+				w.runFor(4 * second)
+				w.pauseFor(from[paused[0]], 2*second)
+				w.pauseFor(to[paused[1]], 2*second)
+				w.runFor(3 * second)
+				w.crashFor(from[2], 2*second)
+				w.crashFor(to[0], 2*second)
+				for range 100 {
+					w.runFor(10 * ms)
+					w.visibleBy(to[1], 1, w.wan[1][0]+lag+100*ms)
+				}
+			})
+		})
+	}
+}

@@ -56,6 +56,9 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 
 // heard notes any message of the direct stream.
 func (f *repairing) heard(watermark stamp.Time, env *Env) {
+	if env.Mono-f.directAt > standbyAfter {
+		f.lateSince = env.Mono
+	}
 	// One pause must not be taken for the usual wait.
 	if wait := min(env.Mono-f.directAt, 4*f.patience, maxPatience); wait > f.spacing {
 		f.spacing += (wait - f.spacing) / 4
@@ -221,7 +224,7 @@ func (s *repair) want(node topology.NodeID, r stamp.Region) {
 func (s *repair) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
 	o, m := &s.origins[r], &s.env.want
 	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
-	m.Standby = o.spared && node.Region() == r && s.phase == wire.Active
+	m.Standby = o.toldToStandBy && node.Region() == r && s.phase == wire.Active
 	m.Watermark, m.Purged, m.Absent, m.Depended = s.watermark[r], s.purged, s.neighbours.absent(), s.env.Restarts.Depended[r]
 	for j := range o.logs {
 		m.HeldBranches[j] = o.logs[j].branch()
