@@ -2,7 +2,7 @@
 
 # Bugs: recovery and membership
 
-125 entries of [the journal](../../README.md).
+127 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -57,6 +57,7 @@
 | [One wall clock shortened an outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
 | [A snapshot that took a live node's name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
 | [Celery's soft time limit sent a retry with an old token](a-soft-limit-during-a-send.md) | a Celery retry with an old token | fixed |
+| [A stand-in that was not secure](a-stand-in-that-was-not-secure.md) | a token took a stamp that no disk had, and was refused after a loss of power | fixed |
 | [A write that never left aborted its stream](a-stream-beside-an-unsent-write.md) | a stream that an outage aborted | fixed in part |
 | [A planned retirement refused syncs, and ended streams](a-sync-beside-a-retirement.md) | a planned retirement refused syncs, and ended streams | fixed |
 | [A takeover that broke off emptied a shard](a-takeover-that-broke-off.md) | a lost disk amid a fence | fixed |
@@ -71,6 +72,7 @@
 | [A write that outran its past was refused](a-write-that-outran-its-past.md) | a refusal with no fault | fixed |
 | [Alarms for a planned move and for a cache that evicts](alarms-without-cause.md) | a planned move, and a cache that evicts | fixed |
 | [An aggregator that was cut off passed sound groups](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | fixed |
+| [An announcement that a restart forgot](an-announcement-that-a-restart-forgot.md) | after a restart, a plain read missed a far home's write that its region had acknowledged, and the oracle excused it | open |
 | [A session read a value, and then a miss, during a recovery](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
 | [An error from an old table of scopes](an-error-from-an-old-table.md) | a needless `ERR` from a node with old scopes | fixed |
 | [A node that heard nobody took a scope for out](an-outsiders-own-silence.md) | a node that heard nobody, and took a scope for out | open |

@@ -2,7 +2,7 @@
 
 # Bugs: storage and connections
 
-58 entries of [the journal](../../README.md).
+59 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -21,6 +21,7 @@
 | [A salvage took five times the memory limit](a-salvage-and-memory.md) | five times the limit after a restore | open |
 | [A read error on the scratch file crashed the node](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |
 | [A small backlog took over a second on full nodes](a-small-backlog-on-full-nodes.md) | logs with no room to borrow | open |
+| [A stream that stood by after a pause](a-stream-that-stood-by-after-a-pause.md) | reads refused at a crash, because an earlier pause had left only one stream between two regions | fixed |
 | [A transaction's expiry brought a deleted key back](a-transaction-revived-a-deleted-key.md) | a late change of TTL after a purge | fixed |
 | [An expiry of an evicted key was lost](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | replaced by [a-ttl-change-that-finds-nothing](../../decisions/storage/a-ttl-change-that-finds-nothing.md) |
 | [Bounds that stay open](bounds-that-stay-open.md) | seven bounds of memory, disk and time | open |

@@ -2,11 +2,12 @@
 
 # Decisions: links and repair
 
-22 entries of [the journal](../../README.md).
+24 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A share for repair](a-share-for-repair.md) | one queue and one share for backlogs and copies | open |
+| [A busy stream between regions keeps to the relays](a-stream-that-stayed-off-the-relays.md) | why a trial of the relays ends by the bytes between two sweeps, and not by one batch's size | current |
 | [A trunk's acknowledgements ride with its data](acknowledging-with-data.md) | fewer packets between regions, and what idle lanes cost | current |
 | [Slowing writers to the pace of other regions](back-pressure.md) | holding writers to the pace of other regions | open |
 | [Compacted backlogs without poisoning sessions](compacted-backlogs.md) | leaving replaced versions out of a backlog | current |
@@ -19,6 +20,7 @@
 | [Healing on sixty machines](healing-on-sixty-machines.md) | refusals and time after a cut, at scale | open |
 | [Refusals while a region copies many small values](healing-small-values.md) | copies that were made twice, and an index that left memory too soon | open |
 | [Healing under load](healing-under-load.md) | catching up beside clients | current |
+| [What is late is not sent again](late-is-not-lost.md) | why a starved machine was sent the same writes again and again, and swamped with handshakes | current |
 | [Pacing a trunk on a narrow link](pacing-a-trunk.md) | narrow links | current |
 | [Copies that follow the load](pacing-copies.md) | copies that follow the load | current, but its credits are replaced by [a-share-for-repair](a-share-for-repair.md) |
 | [Peer links: telling a pause from a partition](peer-links.md) | telling a pause from a partition | current within a region; replaced by [trunks](trunks.md) between regions |

@@ -2,10 +2,11 @@
 
 # Decisions: storage and memory
 
-25 entries of [the journal](../../README.md).
+28 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
+| [A copy with no object](a-copy-with-no-object.md) | the store's short path for a plain entry, and the bytes of an entry | current |
 | [A restart that keeps memory](a-restart-that-keeps-memory.md) | planned restarts and upgrades with no replay | current |
 | [A slow third replica](a-slow-third-replica.md) | when a write takes the disk at once | current |
 | [A store in shared memory](a-store-in-shared-memory.md) | readers in other processes, with no lock | replaced |
@@ -16,6 +17,7 @@
 | [Cheaper settling](cheaper-settling.md) | what each copy of a write costs | replaced |
 | [Values are compressed once, with dictionaries that travel ahead of them](compression.md) | compressing once, with dictionaries that travel ahead of their values | open |
 | [Converting old journals once, in place](converting-old-journals.md) | one frozen reader of old formats, and a conversion that needs no second copy and keeps the journal's proofs | current |
+| [An entry is the same bytes in message, log and journal](entries-as-bytes.md) | what a copy of a write costs from its coordinator's log to 17 other replicas, and what was done about it | current |
 | [What to evict](eviction.md) | what to evict | current, but [its tombstone loses to the value](../../bugs/storage/evictions-that-travelled.md) |
 | [Headroom across regions](headroom-across-regions.md) | large writes that overfilled another region | current |
 | [Flow control by headroom](headroom.md) | slowing writers before memory fills | open |
@@ -31,3 +33,4 @@
 | [Expiry, and tombstones on disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
 | [A default limit of 70%, and three times that on disk](using-the-machine.md) | the default memory limit, and the disk that a node needs | open |
 | [What waits for the disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
+| [What an expiry costs](what-an-expiry-costs.md) | why the calendar has small buckets, and visits them in batches | current |
