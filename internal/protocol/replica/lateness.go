@@ -13,16 +13,24 @@ type lateness struct {
 	by stamp.Time
 	// oldest is the greatest age of a report since the last tick, which was at tickedAt.
 	oldest, tickedAt stamp.Time
+	// punctual is for how long this node has run since a report was late.
+	punctual stamp.Time
 }
 
-// A tick multiplies the lateness by lateGrowth at most, so one pause counts for little. It is forgotten over lateMemory.
-const lateGrowth, lateMemory = 4, 2 * stamp.Second
+// A tick multiplies the lateness by lateGrowth at most, so one pause counts for little. It fades over lateMemory, and
+// ends once reports have been punctual for lateEnds, as they soon are after a pause. A crash must then get help at once.
+const lateGrowth, lateMemory, lateEnds = 4, 2 * stamp.Second, 250 * ms
 
 func (l *lateness) heardAfter(age stamp.Time) { l.oldest = max(l.oldest, age) }
 
 func (l *lateness) tick(mono, usual stamp.Time) {
 	seen := min(l.oldest-usual, max(lateGrowth*l.by, minPatience), staleAfter)
 	l.by = max(l.by-l.by*min(mono-l.tickedAt, lateMemory)/lateMemory, seen)
+	if l.punctual += min(mono-l.tickedAt, minPatience); seen > 0 {
+		l.punctual = 0
+	} else if l.punctual >= lateEnds {
+		l.by = 0
+	}
 	l.oldest, l.tickedAt = 0, mono
 }
 

@@ -43,7 +43,11 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 		}
 		o.outrunAt, o.lateTill = s.env.Mono, s.env.Mono
 	}
-	spared := o.outrunAt != 0 && s.env.Mono-o.outrunAt < sparedFor && o.offered-best < lead && s.env.Now-best < 2*staleAfter
+	lasts := lateEnds
+	if o.toldToStandBy {
+		lasts = sparedFor
+	}
+	spared := o.outrunAt != 0 && s.env.Mono-o.outrunAt < lasts && o.offered-best < lead && s.env.Now-best < 2*staleAfter
 	standBy := spared && (o.toldToStandBy || min(o.lateTill, o.directAt)-o.lateSince >= standbyAfter)
 	if o.spared = spared; standBy != o.toldToStandBy {
 		o.toldToStandBy, o.wantedAt = standBy, 0

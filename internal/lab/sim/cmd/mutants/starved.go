@@ -5,7 +5,7 @@ const oneSource, lateness = "protocol/replica/onesource.go", "protocol/replica/l
 // starvedMutants are flaws in how replicas go round one that is only late.
 var starvedMutants = []mutant{
 	{"neverSpared", oneSource, "o.outrunAt, o.lateTill = s.env.Mono, s.env.Mono", ""},
-	{"sparedForEver", oneSource, "s.env.Mono-o.outrunAt < sparedFor && ", ""},
+	{"sparedForEver", oneSource, "s.env.Mono-o.outrunAt < lasts && ", ""},
 	{"sparedBesideTheDead", oneSource, " && o.offered-best < lead && s.env.Now-best < 2*staleAfter", ""},
 	{"standsByAtOnce", oneSource, "min(o.lateTill, o.directAt)-o.lateSince >= standbyAfter", "true"},
 	{"sparedStillSends", "protocol/replica/stream.go", "sub.standing || sub.spared", "sub.standing"},
