@@ -14,8 +14,8 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // Only a peer whose own direct stream works is relied on, so the three cannot wait for each other.
 // No promise rests on this. See journal/decisions/repair/late-is-not-lost.md.
 type sourcing struct {
-	// offered is the furthest that the counterpart has sent, or has said that it could.
-	offered stamp.Time
+	// offered is the furthest that the counterpart has sent, or has said that it could, and offeredAt when that last rose.
+	offered, offeredAt stamp.Time
 	// spared says that a peer is asked in its place, and outrunAt is when a peer was last well ahead of it.
 	spared   bool
 	outrunAt stamp.Time
@@ -28,6 +28,16 @@ type sourcing struct {
 // It stands by once it has been late for standbyAfter, which is longer than the end of a pause takes.
 const sparedFor, standbyAfter = 2 * stamp.Second, stamp.Second
 
+func (o *sourcing) noteOffer(watermark, mono stamp.Time) {
+	if watermark <= o.offered {
+		return
+	}
+	if mono-o.offeredAt > standbyAfter {
+		o.lateSince = mono
+	}
+	o.offered, o.offeredAt = watermark, mono
+}
+
 // spareDirect takes region r's writes from a peer in place of the direct stream, if it should, and reports whether it does.
 func (s *repair) spareDirect(r stamp.Region) bool {
 	o, lead := &s.origins[r], silentAfter+s.env.Tuning.Stream
@@ -38,7 +48,7 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 	helper, best := s.bestPeer(r, 1<<r)
 	// A replica that is far behind has a backlog on its way; see awaitsBacklog.
 	if best-o.offered > lead && (o.spared || s.env.Now-s.watermark[r] < staleAfter) {
-		if s.env.Mono-o.lateTill > sparedFor {
+		if s.env.Mono-o.lateTill > standbyAfter/2 {
 			o.lateSince = s.env.Mono
 		}
 		o.outrunAt, o.lateTill = s.env.Mono, s.env.Mono
@@ -48,7 +58,7 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 		lasts = sparedFor
 	}
 	spared := o.outrunAt != 0 && s.env.Mono-o.outrunAt < lasts && o.offered-best < lead && s.env.Now-best < 2*staleAfter
-	standBy := spared && (o.toldToStandBy || min(o.lateTill, o.directAt)-o.lateSince >= standbyAfter)
+	standBy := spared && (o.toldToStandBy || min(o.lateTill, o.offeredAt)-o.lateSince >= standbyAfter)
 	if o.spared = spared; standBy != o.toldToStandBy {
 		o.toldToStandBy, o.wantedAt = standBy, 0
 	}

@@ -56,16 +56,14 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 
 // heard notes any message of the direct stream.
 func (f *repairing) heard(watermark stamp.Time, env *Env) {
-	if env.Mono-f.directAt > standbyAfter {
-		f.lateSince = env.Mono
-	}
+	f.noteOffer(watermark, env.Mono)
 	// One pause must not be taken for the usual wait.
 	if wait := min(env.Mono-f.directAt, 4*f.patience, maxPatience); wait > f.spacing {
 		f.spacing += (wait - f.spacing) / 4
 	} else {
 		f.spacing -= (f.spacing - wait) * wait / spacingMemory
 	}
-	f.offered, f.directAt = max(f.offered, watermark), env.Mono
+	f.directAt = env.Mono
 	// A direct stream that had a queue when it last spoke has probably not died.
 	f.patience = min(max(2*f.spacing, env.Now-f.offered-maxTrip/2, minPatience), maxPatience)
 }

@@ -7,7 +7,7 @@ var starvedMutants = []mutant{
 	{"neverSpared", oneSource, "o.outrunAt, o.lateTill = s.env.Mono, s.env.Mono", ""},
 	{"sparedForEver", oneSource, "s.env.Mono-o.outrunAt < lasts && ", ""},
 	{"sparedBesideTheDead", oneSource, " && o.offered-best < lead && s.env.Now-best < 2*staleAfter", ""},
-	{"standsByAtOnce", oneSource, "min(o.lateTill, o.directAt)-o.lateSince >= standbyAfter", "true"},
+	{"standsByAtOnce", oneSource, "min(o.lateTill, o.offeredAt)-o.lateSince >= standbyAfter", "true"},
 	{"sparedStillSends", "protocol/replica/stream.go", "sub.standing || sub.spared", "sub.standing"},
 	{"latenessUnseen", lateness, "l.oldest = max(l.oldest, age)", ""},
 	{"pacesUnshared", "protocol/replica/inbound.go", "s.writes.notePaces(&m.Paces)", ""},
