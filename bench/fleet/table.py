@@ -54,6 +54,8 @@ def print_run(report, hosts):
     if nodes := report.get("nodes"):
         print("  nodes:", ", ".join(f"{nodes[key]} {key}" for key in ("hedges", "repairs", "shard_copies")) + ";",
               f"replication lag up to {max(m['replication_lag_ms'] for m in report['timeline'])} ms")
+        if causes := nodes.get("repair_causes"):
+            print(f"  repairs by cause: {causes}; {nodes['repeated_writes']} of {nodes['replicated_writes']} writes came twice")
     own = sorted(h.report["latency"]["booking"]["p99_ms"] for h in hosts if h.report)
     print(f"  the median host's own p99: {own[len(own) // 2]:,.0f} ms")
 

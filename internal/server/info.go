@@ -15,6 +15,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/glob"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/version"
@@ -76,6 +77,7 @@ func (c *conn) info(args [][]byte) error {
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
 		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)
+	section("Repair", repairStats(&status.Counters.Counters)...)
 	section("Relay", "relay_attached", bit(relayed.Attached), "relayed_links", relayed.Links, "relay_fallbacks", relayed.Fallbacks)
 	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
 	section("Commandstats", commandStats(&traffic)...)
@@ -149,4 +151,12 @@ func (c *conn) config(args [][]byte) error {
 	}
 	c.out = c.appendFields(c.out, fields...)
 	return nil
+}
+
+func repairStats(c *replica.Counters) []any {
+	fields := []any{"replicated_writes", c.Taken, "repeated_writes", c.Repeated}
+	for why, n := range c.RepairsBy {
+		fields = append(fields, "repairs_"+replica.CauseNames[why], n)
+	}
+	return fields
 }

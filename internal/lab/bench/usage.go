@@ -13,6 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
 
 // watchServers records what servers, and this generator, use and count in the
@@ -116,9 +117,14 @@ func (h *history) add(second int, at time.Time, now driver.Info) {
 	}
 	rise := func(field string) float64 { return now[field] - last[field] }
 	h.CPUSeconds += rise("used_cpu_user") + rise("used_cpu_sys")
-	h.Add(report.Events{
+	events := report.Events{
 		Repairs: int64(rise("repairs")), Copies: int64(rise("copies")), Hedges: int64(rise("hedges")), Forwarded: int64(rise("forwarded")),
-	})
+		Replicated: int64(rise("replicated_writes")), Repeated: int64(rise("repeated_writes")),
+	}
+	for why, name := range replica.CauseNames {
+		events.Causes[why] = int64(rise("repairs_" + name))
+	}
+	h.Add(events)
 	for i := from; i < second; i++ {
 		h.SentBytes[i], h.SentMessages[i] = int64(rise("peer_sent_bytes")/elapsed), int64(rise("peer_messages_sent")/elapsed)
 	}

@@ -69,7 +69,7 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 	if helper != o.near.node {
 		s.dismiss(&o.near, r)
 	}
-	s.askHelp(&o.near, helper, r, stamp.Never, 0)
+	s.askHelp(Outrun, helper, r, stamp.Never, 0)
 	s.dismiss(&o.detour, r)
 	return true
 }

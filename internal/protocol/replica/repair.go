@@ -93,21 +93,21 @@ func (s *repair) seek(r stamp.Region) {
 	if old && s.awaitsBacklog(r, max(best, detoured)) {
 		// Its direct stream delivers, and yet the other two leave it behind.
 		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2+takes && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
-			s.askHelp(&f.near, helper, r, best, 0)
+			s.askHelp(Backlog, helper, r, best, 0)
 		}
 		return
 	}
 	switch {
 	case late && s.neighbours.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
 		// A peer that is only level is still needed while it is the one feeding us.
-		s.askHelp(&f.near, helper, r, max(best, mine)+lease/4, lease/2)
+		s.askHelp(StreamSilent, helper, r, max(best, mine)+lease/4, lease/2)
 	case waiting && (best > mine+takes || late && best+patience > mine):
-		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
+		s.askHelp(ReadWaits, helper, r, min(s.needed[r], best+2*patience), 0)
 	case late && best > mine+patience && s.neighbours.reach(r) <= mine:
 		// The regional cut waits for this replica, since the third is no further.
-		s.askHelp(&f.near, helper, r, best, patience)
+		s.askHelp(CutWaits, helper, r, best, patience)
 	}
-	if s.askHelp(&f.detour, detour, r, stamp.Never, 0) {
+	if s.askHelp(Detour, detour, r, stamp.Never, 0) {
 		f.detoured = detoured
 	}
 }
@@ -184,7 +184,11 @@ func (s *repair) bestDetour(r stamp.Region, failing bool) (helper topology.NodeI
 
 // askHelp has node send region r's writes at least as far as need. It asks for
 // a margin more, so that it need not ask again at once.
-func (s *repair) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
+func (s *repair) askHelp(why Cause, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
+	h := &s.origins[r].near
+	if why == Detour {
+		h = &s.origins[r].detour
+	}
 	age := s.env.Mono - h.askedAt
 	covered := node == h.node && need <= h.until && age <= lease/4 && s.origins[r].missed != node
 	spacing := s.env.Tuning.Heartbeat
@@ -195,7 +199,7 @@ func (s *repair) askHelp(h *help, node topology.NodeID, r stamp.Region, need, ma
 		return false
 	}
 	if node != h.node || h.until != stamp.Never || age > lease { // or else it only renews
-		s.env.Counters.Repairs++
+		s.env.Counters.countRepair(why)
 	}
 	*h = help{node, s.env.Mono, need + margin}
 	s.wantUntil(node, r, wire.AllLogs, h.until)
@@ -241,7 +245,7 @@ func (s *repair) takeFromCarrier(r stamp.Region) bool {
 		return false
 	}
 	if helper, best := s.bestPeer(r, 0); best > s.watermark[r] || s.env.Mono-f.peerFedAt < silence {
-		s.askHelp(&f.near, helper, r, stamp.Never, 0)
+		s.askHelp(Backlog, helper, r, stamp.Never, 0)
 	}
 	return true
 }

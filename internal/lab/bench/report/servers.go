@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
 
 // Series has a figure for each measured second, or unknown.
@@ -49,11 +51,20 @@ type Events struct {
 	Copies    int64 `json:"shard_copies"`
 	Hedges    int64 `json:"hedges"`
 	Forwarded int64 `json:"forwarded"`
+	// Repeated counts the writes that came to a replica again, beside the Replicated ones.
+	Replicated int64 `json:"replicated_writes"`
+	Repeated   int64 `json:"repeated_writes"`
+	// Causes divides Repairs, in the order of replica.CauseNames.
+	Causes [len(replica.CauseNames)]int64 `json:"repair_causes"`
 }
 
 // Add adds o to e.
 func (e *Events) Add(o Events) {
-	*e = Events{e.Repairs + o.Repairs, e.Copies + o.Copies, e.Hedges + o.Hedges, e.Forwarded + o.Forwarded}
+	e.Repairs, e.Copies, e.Hedges, e.Forwarded = e.Repairs+o.Repairs, e.Copies+o.Copies, e.Hedges+o.Hedges, e.Forwarded+o.Forwarded
+	e.Replicated, e.Repeated = e.Replicated+o.Replicated, e.Repeated+o.Repeated
+	for why, n := range o.Causes {
+		e.Causes[why] += n
+	}
 }
 
 // Server is what one server used and counted during the measured seconds.

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
 
 // TimelineHeader names the columns of Moment.String.
@@ -88,6 +90,7 @@ func (s *Summary) Text(timeline bool) string {
 		line("messages a node sends a second", "%.0f, and at most %.0f (%s)", n.Messages.Mean, n.Messages.Highest, n.Messages.Node)
 		line("kB a node sends a second", "%.0f, and at most %.0f (%s)", n.Bytes.Mean/1000, n.Bytes.Highest/1000, n.Bytes.Node)
 		line("between nodes", "%d repairs, %d shard copies, %d hedges, %d forwarded", n.Repairs, n.Copies, n.Hedges, n.Forwarded)
+		line("repairs by cause", "%v for %v; %d of %d writes came twice", n.Causes, replica.CauseNames, n.Repeated, n.Replicated)
 		line("bytes a stored key, with value", "%.0f in the store, %.0f resident (%d copies of keys)", n.StoreBytesPerKey, n.RSSBytesPerKey, n.Keys)
 		line("worst node's visibility lag", "%s", n.VisibilityLag)
 		line("worst node's replication lag", "%s", n.ReplicationLag)
