@@ -1,9 +1,12 @@
 package server
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload/overloadtest"
 )
@@ -66,5 +69,12 @@ func TestCallsInTheLobbyLeaveRoomForThoseThatCanPassThem(t *testing.T) {
 		if room := p.roomInWindow(); room != c.room {
 			t.Errorf("%+v: there is room for %d", c, room)
 		}
+	}
+}
+
+func TestATimeoutInOverloadStillSaysWhatItWaitedFor(t *testing.T) {
+	err := congested(fmt.Errorf("%w it waited for shard 7", gateway.ErrTryAgain))
+	if got := err.Error(); got != "BUSY overloaded: it waited for shard 7" || errors.Is(err, gateway.ErrTryAgain) {
+		t.Errorf("got %q", got)
 	}
 }
