@@ -15,6 +15,8 @@ const (
 	shopperSession
 	hotSession
 	probeSession
+	// guestSession goes on with what another generator or region has handed over.
+	guestSession
 )
 
 // arrival is a session to start.
@@ -23,6 +25,7 @@ type arrival struct {
 	id     uint64
 	region *region
 	due    time.Time
+	packed []byte // a guest's handoff
 }
 
 // arrive starts sessions as a Poisson process. A session is told when it was

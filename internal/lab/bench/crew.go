@@ -1,11 +1,14 @@
 package bench
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // crew is the goroutines that run sessions. Each runs one after another, so that its stack
 // and buffers grow only once.
 //
-// Arrivals wait in line, and only one worker at a time is on its way to them. It calls the next
+// Arrivals and guests wait in line, and only one worker at a time is on its way to them. It calls the next
 // as it takes its own. So a generator that has fallen behind makes goroutines only for the
 // sessions that stay, and not for all that are due: each costs more than being turned away does.
 // The wait in line counts as latency.
@@ -17,7 +20,9 @@ type crew struct {
 	next int
 	idle []*worker // the last is the likeliest to be in the processor's cache
 	// sessions counts those that wait or run.
-	sessions          int
+	sessions int
+	// own counts those among them that are no guests.
+	own               int
 	called, dismissed bool
 }
 
@@ -39,9 +44,20 @@ func (g *generator) assign(a arrival) bool {
 	if c.sessions >= g.cfg.MaxSessions {
 		return false
 	}
-	c.line, c.sessions = append(c.line, a), c.sessions+1
+	c.line, c.sessions, c.own = append(c.line, a), c.sessions+1, c.own+1
 	g.callWorker()
 	return true
+}
+
+// welcome goes on with some packed handoffs. They are under way, so none is shed.
+func (g *generator) welcome(r *region, handoffs []byte) {
+	c := &g.crew
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for packed, rest, ok := cutHandoff(handoffs); ok; packed, rest, ok = cutHandoff(rest) {
+		c.line, c.sessions = append(c.line, arrival{kind: guestSession, region: r, packed: packed}), c.sessions+1
+	}
+	g.callWorker()
 }
 
 // callWorker sees that one is on its way if any arrival waits. It needs the crew's lock.
@@ -60,7 +76,11 @@ func (g *generator) callWorker() {
 }
 
 func (w *worker) work() {
-	for a, ok := w.take(true); ok; a, ok = w.take(false) {
+	for a, ok := w.take(nil); ok; a, ok = w.take(&a) {
+		if a.kind == guestSession {
+			w.takeOver(a.region, a.packed)
+			continue
+		}
 		w.restart(a.region, a.id)
 		switch a.kind {
 		case hotSession:
@@ -73,16 +93,16 @@ func (w *worker) work() {
 	}
 }
 
-// take waits for the worker's next session, or reports that it should end. Unless it has just
-// been called, it has finished one.
-func (w *worker) take(called bool) (a arrival, ok bool) {
+// take waits for the worker's next session, or reports that it should end. It has finished
+// one, or else has just been called.
+func (w *worker) take(finished *arrival) (a arrival, ok bool) {
 	c := &w.g.crew
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if called {
+	if finished == nil {
 		c.called = false
-	} else {
-		c.sessions--
+	} else if c.sessions--; finished.kind != guestSession {
+		c.own--
 	}
 	for len(c.line) == 0 {
 		if c.dismissed || len(c.idle) >= maxIdle {
@@ -90,7 +110,7 @@ func (w *worker) take(called bool) (a arrival, ok bool) {
 		}
 		c.idle = append(c.idle, w)
 		c.mu.Unlock()
-		_, called = <-w.call
+		_, called := <-w.call
 		c.mu.Lock()
 		c.called = c.called && !called
 	}
@@ -102,7 +122,16 @@ func (w *worker) take(called bool) (a arrival, ok bool) {
 	return a, true
 }
 
-// dismiss waits for the sessions under way. It must follow the last assign.
+// await waits until one of the crew's counts is zero.
+func (c *crew) await(ctx context.Context, count *int) {
+	for left := 1; left > 0 && sleep(ctx, hopGap); {
+		c.mu.Lock()
+		left = *count
+		c.mu.Unlock()
+	}
+}
+
+// dismiss waits for the sessions under way. It must follow the last assign and welcome.
 func (c *crew) dismiss() {
 	c.mu.Lock()
 	for _, w := range c.idle {

@@ -37,3 +37,22 @@ func TestSessionsThatAreTurnedAwayNeedNoGoroutinesOfTheirOwn(t *testing.T) {
 		t.Errorf("%d goroutines for %d sessions, of which %d were turned away", made, sessions, refused)
 	}
 }
+
+func TestGuestsThatEndAtOnceNeedNoGoroutinesOfTheirOwn(t *testing.T) {
+	const guests = 4000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	g, gate := newGenerator(testConfig(), testTarget(nil), io.Discard, nil), &shutGate{fake: &fake{}}
+	g.driver, g.meter.record.Seconds = gate, make([]report.Tally, 1)
+	var packed []byte
+	for range guests {
+		due := g.meter.start.Add(-time.Second)
+		h := handoff{Due: due, Trip: &trip{Booking: true, Began: due, Hops: []hop{{Fares: 1}}}, Carried: &carried{Token: driver.NewToken}}
+		packed = h.pack(packed)
+	}
+	before := runtime.NumGoroutine()
+	g.welcome(&region{entries: []driver.Cache{gate}}, packed)
+	g.crew.dismiss()
+	if made, ended := gate.most.Load()-int64(before), g.meter.record.Outside.TurnedAwayBookings; made > guests/10 || ended != guests {
+		t.Errorf("%d goroutines for %d guests, of which %d ended", made, guests, ended)
+	}
+}

@@ -38,41 +38,55 @@ func ListenAddr(addr string) string {
 	return addr
 }
 
-// handoff is a booking, or a probe to watch for, on its way to another generator or region.
+// handoff is a trip, or a probe to watch for, on its way to another generator or region.
 type handoff struct {
 	Due     time.Time
-	Trip    *trip
-	Carried carried
-	Seed    uint64 // for the rest of the trip
 	Probe   string
+	Trip    *trip
+	Carried *carried
+	Seed    uint64 // for the rest of the trip
 }
 
 func (g *generator) handOver(to *region, h handoff) {
 	if to.link == nil {
-		g.takeOver(to, h)
+		g.welcome(to, h.pack(nil))
 		return
 	}
 	g.post(to.link, h)
 }
 
 func (g *generator) post(l *link, h handoff) {
-	select {
-	case l.queue <- h:
-	default:
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.count >= linkQueue {
 		g.meter.count(time.Now(), report.Counts{LostHandoffs: 1})
+		return
+	}
+	if l.queue, l.count = h.pack(l.queue), l.count+1; l.count == 1 {
+		select {
+		case l.posted <- struct{}{}:
+		default:
+		}
 	}
 }
 
-func (g *generator) takeOver(r *region, h handoff) {
-	if h.Trip == nil {
-		g.newSession(r, uint64(h.Due.UnixNano())).watch(h.Probe, h.Due, report.VisibleFar)
-		return
+// takeOver goes on with what was handed over.
+func (w *worker) takeOver(r *region, packed []byte) {
+	s := &w.session
+	w.trip.Hops = w.route[:0]
+	brought := carried{Past: s.Past}
+	h := handoff{Trip: &w.trip, Carried: &brought}
+	switch {
+	case !h.unpack(packed):
+		w.g.fail(errors.New("a handoff is damaged; do all generators run one build?"))
+	case h.Probe != "":
+		s.restart(r, uint64(h.Due.UnixNano()))
+		s.watch(h.Probe, h.Due, report.VisibleFar)
+	default:
+		s.restart(r, h.Seed)
+		s.carried = brought
+		w.trip.travel(s, h.Due)
 	}
-	g.neighbours.guests.Add(1)
-	defer g.neighbours.guests.Add(-1)
-	s := g.newSession(r, h.Seed)
-	s.carried = h.Carried
-	h.Trip.travel(s, h.Due)
 }
 
 const (
@@ -84,9 +98,21 @@ const (
 
 // link carries handoffs to another generator.
 type link struct {
-	queue chan handoff
 	// gather is the pause after each write.
 	gather time.Duration
+	posted chan struct{}
+
+	mu    sync.Mutex
+	queue []byte
+	count int // the handoffs in queue
+}
+
+// take swaps spare for the queue.
+func (l *link) take(spare []byte) (queue []byte, count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue, count, l.queue, l.count = l.queue, l.count, spare, 0
+	return queue, count
 }
 
 // exchange is a generator's traffic with the others.
@@ -130,7 +156,7 @@ func (g *generator) openExchange() (*exchange, error) {
 // openLink sends to the one of some generators that has a rank, and to the next if that
 // one is gone once the load has begun.
 func (x *exchange) openLink(generators []int, rank int, gather time.Duration) *link {
-	l := &link{make(chan handoff, linkQueue), gather}
+	l := &link{gather: gather, posted: make(chan struct{}, 1)}
 	x.links = append(x.links, l)
 	x.sending.Go(func() {
 		for x.send(l, x.g.cfg.Generators[generators[rank%len(generators)]].Addr) != nil && sleep(x.ctx, redialPause) {
@@ -150,27 +176,27 @@ func (x *exchange) send(l *link, addr string) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(x.ctx, func() { conn.Close() })()
-	out := bufio.NewWriterSize(conn, linkBuffer)
-	enc := gob.NewEncoder(out)
-	if err := errors.Join(enc.Encode(x.g.setup), out.Flush()); err != nil {
+	enc := gob.NewEncoder(conn)
+	if err := enc.Encode(x.g.setup); err != nil {
 		return err
 	}
-	for {
-		select {
-		case h := <-l.queue:
-			batch := []handoff{h}
-			for range len(l.queue) {
-				batch = append(batch, <-l.queue)
-			}
-			if err := errors.Join(enc.Encode(batch), out.Flush()); err != nil {
-				x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(len(batch))})
+	var batch []byte
+	for count, closing := 0, false; ; {
+		if batch, count = l.take(batch[:0]); count > 0 {
+			if err := enc.Encode(batch); err != nil {
+				x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(count)})
 				return err
 			}
 			time.Sleep(l.gather)
+			continue
+		}
+		if closing {
+			return nil
+		}
+		select {
+		case <-l.posted:
 		case <-x.closing:
-			if len(l.queue) == 0 {
-				return nil
-			}
+			closing = true
 		}
 	}
 }
@@ -188,7 +214,7 @@ func (x *exchange) accept() {
 func (x *exchange) receive(conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(x.ctx, func() { conn.Close() })()
-	g, dec := x.g, gob.NewDecoder(conn)
+	g, dec := x.g, gob.NewDecoder(bufio.NewReaderSize(conn, linkBuffer))
 	var theirs report.Setup
 	if dec.Decode(&theirs) != nil {
 		return
@@ -198,18 +224,16 @@ func (x *exchange) receive(conn net.Conn) {
 		return
 	}
 	for {
-		var batch []handoff
+		var batch []byte
 		if dec.Decode(&batch) != nil {
 			return
 		}
-		for _, h := range batch {
-			x.receiving.Go(func() { g.takeOver(g.own[0], h) })
-		}
+		g.welcome(g.own[0], batch)
 	}
 }
 
 // close must follow the last handOver. It waits up to patience for the other
-// generators to send their last, and then finishes what they handed over.
+// generators to send their last.
 func (x *exchange) close(patience time.Duration) {
 	defer x.cancel()
 	if x.listener == nil {
@@ -225,6 +249,7 @@ func (x *exchange) close(patience time.Duration) {
 	x.accepting.Wait()
 	x.receiving.Wait()
 	for _, l := range x.links {
-		x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(len(l.queue))})
+		_, left := l.take(nil)
+		x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(left)})
 	}
 }

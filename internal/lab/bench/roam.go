@@ -1,9 +1,6 @@
 package bench
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 const (
 	// roamBatch is how long handoffs to a neighbour gather. It is well within hopGap.
@@ -15,8 +12,6 @@ const (
 // neighbours are the other generators of this one's region, which take hops with Config.Roam.
 type neighbours struct {
 	links []*link
-	// guests counts the trips that other generators have handed to this one.
-	guests atomic.Int64
 }
 
 func (g *generator) roamsUntil() time.Time { return g.meter.start.Add(g.cfg.Duration + roamsOn) }
@@ -43,7 +38,5 @@ func (t *trip) roam(s *session, due time.Time) bool {
 // awaitGuests waits until no more trips can roam here, and those that did have ended or left.
 func (x *exchange) awaitGuests() {
 	sleep(x.ctx, time.Until(x.g.roamsUntil().Add(time.Second)))
-	for x.g.neighbours.guests.Load() > 0 && x.ctx.Err() == nil {
-		time.Sleep(hopGap)
-	}
+	x.g.crew.await(x.ctx, &x.g.crew.sessions)
 }

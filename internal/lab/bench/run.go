@@ -103,6 +103,7 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	}
 	g.load(ctx, feeds)
 	x.close(2 * cfg.Timeout)
+	g.crew.dismiss()
 	if cfg.Verify && ctx.Err() == nil {
 		fmt.Fprintln(progress, "comparing every region")
 		g.verify(ctx, feeds)
@@ -199,7 +200,7 @@ func (g *generator) load(ctx context.Context, feeds []*feed) {
 	}
 	g.arrive(running, from)
 	wg.Wait()
-	g.crew.dismiss()
+	g.crew.await(context.WithoutCancel(ctx), &g.crew.own)
 	g.noteOutsideFaults()
 }
 
