@@ -37,7 +37,7 @@ The last breaks the protocol on purpose, so it is given only to a script that ha
 
 ## Tests
 
-`TestOnlyTheRefusalOfDjangoRedisIncrementIsNoErrorReply`, and `TestADjangoRedisIncrementThatFailsIsNeitherEmulatedNorResent` with redis-py 7.4.0. django-redis itself was read but not run for this fix.
+`TestOnlyTheRefusalOfDjangoRedisIncrementIsNoErrorReply`, and `TestADjangoRedisIncrementThatFailsIsNeitherEmulatedNorResent` which runs both scripts of django-redis itself.
 
 ## Cost
 

@@ -1,19 +1,18 @@
-"""Increments as django-redis does, on a server at HOST:PORT that must refuse. Prints what its caller would get."""
+"""Increments through django-redis, on a server at HOST:PORT that must refuse. Prints what its caller gets."""
 
 import sys
 
 import redis
+from django.conf import settings
+from django_redis.cache import RedisCache  # type: ignore[import-untyped]
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-INDENT = "\n" + " " * 20
-SCRIPT = INDENT + "return redis.call('INCRBY', KEYS[1], ARGV[1])" + INDENT
+settings.configure()
+cache = RedisCache(f"redis://{sys.argv[1]}", {"OPTIONS": {"CONNECTION_POOL_KWARGS": {"retry": Retry(NoBackoff(), 3)}}})
 
-try:
-    redis.from_url(f"redis://{sys.argv[1]}", retry=Retry(NoBackoff(), 3)).eval(SCRIPT, 1, "seats", "-1")
-except redis.ResponseError as error:
-    sys.exit(f"django-redis would now GET and SET: {error}")
-except (redis.ConnectionError, redis.TimeoutError) as error:
-    sys.exit(f"redis-py has sent the script again: {error}")
-except redis.RedisError as error:
-    print(error)
+for ignore_key_check in (False, True):  # each has a script of its own
+    try:
+        sys.exit(f"it answered {cache.incr('seats', -1, ignore_key_check=ignore_key_check)}")
+    except redis.InvalidResponse as error:  # any other comes of a resend, or of the GET and SET that replace the script
+        print(error)
