@@ -26,7 +26,14 @@ Not before Linux 6.1, unless the machine enables them for shared memory. Status 
 
 ## redis-py sends a whole pipeline again
 
-Version 8.2 no longer does, by its source. With 8.2.1, `TestStockClients`, `TestClusterClientsLeaveANodeThatIsCutOff` and the test of django-redis pass unchanged, so the three steps of `server/dismissal.go` do it no harm there. They stay, since 7.4 needs them, and is the newest that CI can install.
+Version 8.2 no longer does. We ran the tests of stock clients, of a node that is cut off and of drains with the source of 8.2.1.
+
+- Pipelines leave a node and count once, so the three steps of `server/dismissal.go` do it no harm. They stay, since 7.4 needs them, and is the newest that CI can install.
+- A client with no name counts once too, which is an expected failure with 7.4.
+- An idle client still fails once every node that it knew is gone.
+- A cluster pipeline's `delete` returns nothing to chain on, so our script now makes that call by itself.
+
+A first attempt seemed to pass two of those tests, but they had run Debian's redis-py 4.3.
 
 ## django-redis indents its script by twenty spaces
 

@@ -16,7 +16,8 @@ def check(client: "redis.Redis | redis.cluster.RedisCluster", prefix: str) -> No
     assert set(client.scan_iter(match=f"{prefix}:*")) == {key.encode() for key in keys}
     assert client.exists(keys[0], keys[1]) == 2
     pipe = client.pipeline(transaction=False)
-    assert pipe.delete(keys[0]).get(keys[0]).execute() == [1, None]
+    pipe.delete(keys[0])  # in cluster mode, redis-py 8 returns nothing to chain on
+    assert pipe.get(keys[0]).execute() == [1, None]
     hold = f"{prefix}:hold"  # a new session's write would be concurrent with a plain one
     token = client.execute_command("WP.SET", hold, "held", "new", "ID", "*")
     assert client.execute_command("WP.GET", hold, token)[1] == b"held"
