@@ -101,9 +101,11 @@ func (s *repair) seek(r stamp.Region) {
 	case late && s.neighbours.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
 		// A peer that is only level is still needed while it is the one feeding us.
 		s.askHelp(StreamSilent, helper, r, max(best, mine)+lease/4, lease/2)
-	case waiting && (best > mine+takes || late && best+patience > mine):
+	case best <= mine+patience:
+		// The three streams leave at different moments, so one of the peers is nearly always ahead by less than that.
+	case waiting:
 		s.askHelp(ReadWaits, helper, r, min(s.needed[r], best+2*patience), 0)
-	case late && best > mine+patience && s.neighbours.reach(r) <= mine:
+	case late && s.neighbours.reach(r) <= mine:
 		// The regional cut waits for this replica, since the third is no further.
 		s.askHelp(CutWaits, helper, r, best, patience)
 	}
