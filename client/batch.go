@@ -117,6 +117,8 @@ type batch struct {
 	pauses, turnedAway int
 	stranded           bool // it counts in the Client's
 	journey
+	// chosen, unless nil, takes the calls in place of their routes; see contest.go.
+	chosen *server
 	// attempts and tokenWait are sums for Options.Trace.
 	attempts  int
 	tokenWait time.Duration
@@ -183,7 +185,11 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 	var draw uint32
 	for i := range b.calls {
 		c := &b.calls[i]
-		c.conn = c.way().pickInTurn(b.turn, c.avoid).connFor(c.lane, &draw)
+		s := b.chosen
+		if s == nil || s.away.Load() {
+			s = c.way().pickInTurn(b.turn, c.avoid)
+		}
+		c.conn = s.connFor(c.lane, &draw)
 	}
 	for i := range b.calls {
 		if conn := b.calls[i].conn; conn != nil {

@@ -56,20 +56,3 @@ func TestRetriesBeyondTheBudgetWaitInABusyRegion(t *testing.T) {
 		}
 	})
 }
-
-func TestACrowdIsNotMovedOntoAServerWithAQueue(t *testing.T) {
-	inBusyRegion(t, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
-		creep(func(lag time.Duration) { f.lagOne("n0:1", queueInRegion+lag) }, 3*queueInRegion)
-		f.with(func() { f.log = nil })
-		crowd(ctx, t, f, c, 8*time.Second)
-		reads, moved := f.received("WP.GET"), 0
-		for _, r := range reads {
-			if r.addr != "n0:1" {
-				moved++
-			}
-		}
-		if moved > len(reads)/20 {
-			t.Errorf("%d of %d reads were moved", moved, len(reads))
-		}
-	})
-}

@@ -26,7 +26,12 @@ func (b *batch) run(ctx context.Context) error {
 	b.deadline = cmp.Or(b.began, now) + cmp.Or(b.timeout, c.opts.Timeout)
 	c.counters.commands.Add(uint64(len(b.calls)))
 	b.follow(now)
+	var timed *side
+	b.chosen, timed = c.choice.pick(b)
 	err := b.attempt(ctx, now)
+	if timed != nil {
+		timed.note(b, err)
+	}
 	b.count(b, err)
 	b.calls[0].noteCopies(&b.calls[0]) // a write is alone in its batch
 	if err != nil {

@@ -36,7 +36,7 @@ func (c *conn) listen(since, now instant, slept time.Duration) (silent bool) {
 	case c.silent.Load():
 		return true
 	case pingAt == 0:
-		if now-since >= max(c.lane.usual(), minQuiet) && c.owes() {
+		if now-since >= max(c.lane.usual(), c.server.client.pace.queueing.Load(), minQuiet) && c.owes() {
 			c.ping(now)
 		}
 		return false

@@ -171,6 +171,26 @@ const (
 	// fallbacks is how many servers besides Addrs[0] are kept ready to take any key.
 	fallbacks = 2
 
+	// A nearest client holds contests while its calls take slowCall, or half as long if there are
+	// minCallers of them; see contest.go. Its rivals are its first few fallbacks, in turn.
+	slowCall = 50 * time.Millisecond
+	rivals   = 4
+	// The rival gets one call in lendOneIn, and has maxLent at most.
+	lendOneIn = 4
+	maxLent   = 64
+	// It is judged after minContest, and contestCalls on each side. It wins if its typical call takes
+	// less of the holder's time than leaveBelow. Between fallbacks that is swapBelow, and for a return
+	// to the nearest server, once calls are quick, returnBelow. One that is wellBehind that loses at once.
+	contestCalls                       = 32
+	minContest, maxContest             = time.Second, time.Minute
+	leaveBelow, returnBelow, swapBelow = 0.8, 1.05, 0.7
+	wellBehind                         = 1.2
+	// Each time counts as contestMargin longer, so that small ones are all alike, and a refusal as refusalCost.
+	contestMargin = 5 * time.Millisecond
+	refusalCost   = 250 * time.Millisecond
+	// The pause between contests doubles, from firstContestPause to maxContestPause.
+	firstContestPause, maxContestPause = 500 * time.Millisecond, 8 * time.Second
+
 	// A direct client leaves a replica that queues much longer than the region's servers
 	// do on average, which takes load off slow and crowded machines. It does so by
 	// chance, so that the replica's clients do not all leave together.
