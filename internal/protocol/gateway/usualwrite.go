@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
@@ -40,6 +41,8 @@ type sentWrite struct {
 	number                       uint32
 	shard                        keyspace.Shard
 	tag                          uint16
+	// vouched has a bit for each peer of its coordinator that has.
+	vouched uint8
 }
 
 // isUsualWrite judges a Set or a Del by itself.
@@ -159,11 +162,32 @@ func (g *Gateway) takeOwnAcks() {
 
 func (g *Gateway) onAck(from topology.NodeID, m *wire.Ack) {
 	w := g.usualWriteOf(m.ID)
-	if w == nil || w.to.id != from || m.Safe-g.env.Tuning.Grace >= w.op.version.Time {
+	if w != nil && w.to.id == from && g.confirmedInTime(w, m.Safe) {
+		g.endUsualWrite(w, m)
+	} else if w != nil || g.inSlot(m.ID) != nil { // most have ended by then, on the peers' word
 		reply := m.Reply()
 		g.onReply(g.peer(from), &reply)
+	}
+}
+
+// Vouch takes the word of a coordinator's peer. A write that has been spelt out waits for an Ack.
+func (g *Gateway) Vouch(m *wire.Vouch) {
+	w := g.usualWriteOf(m.ID)
+	if w == nil || m.Restart != g.env.Restart {
 		return
 	}
+	if w.vouched |= 1 << m.Peer; bits.OnesCount8(w.vouched) == topology.Replicas-1 && g.confirmedInTime(w, m.Safe) {
+		g.counts.Vouched++
+		g.endUsualWrite(w, &wire.Ack{Safe: m.Safe, Restart: m.Restart, Replica: m.Replica})
+	}
+}
+
+// confirmedInTime is the opposite of committedTooLate.
+func (g *Gateway) confirmedInTime(w *sentWrite, safe stamp.Time) bool {
+	return safe-g.env.Tuning.Grace < w.op.version.Time
+}
+
+func (g *Gateway) endUsualWrite(w *sentWrite, m *wire.Ack) {
 	op, t := w.op, &w.op.Token
 	w.to.backlog.answer(w.number, g.env.Mono)
 	if w.to != g.self {

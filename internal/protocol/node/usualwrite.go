@@ -33,3 +33,10 @@ func (o *replicaOutbox) Ack(to topology.NodeID, m *wire.Ack) {
 		o.send(o.peer(to), 0, m)
 	}
 }
+
+// Vouch leaves out the node's own gateway, which asks another replica first only while it avoids this one.
+func (o *replicaOutbox) Vouch(to topology.NodeID, m *wire.Vouch) {
+	if m.Restart = o.env.Restart; to != o.env.Self {
+		o.send(o.peer(to), 0, m)
+	}
+}

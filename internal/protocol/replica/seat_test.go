@@ -32,6 +32,7 @@ func (o *shipments) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
 	}
 }
 func (*shipments) Reply(topology.NodeID, *wire.Reply) {}
+func (*shipments) Vouch(topology.NodeID, *wire.Vouch) {}
 func (*shipments) Ack(topology.NodeID, *wire.Ack)     {}
 func (*shipments) Unread(topology.NodeID) int         { return 0 }
 func (*shipments) Room(topology.NodeID) int           { return 1 << 20 }

@@ -24,7 +24,7 @@ The short path only ever succeeds. Whatever might wait, be hedged or be refused 
 | Fields of fixed width | Six regions' times take 48 bytes that way, and about 25 as differences. The whole decoder is 0.3% of the nodes' time. |
 | Start an unusual write again, as a client's retry would | Simpler, but the second try could answer `OOM` or `BUSY`, which say that nothing was written. |
 | A summary that is renewed at each tick | A replica has fewer writes than ticks. |
-| Peers acknowledge to the entry node | An earlier prototype took 8% off a write and nothing off a booking. It adds a message to each write, and messages are what a busy node pays for. Not built. |
+| Peers acknowledge to the entry node | An earlier prototype took 8% off a write and nothing off a booking. It adds a message to each write, and messages are what a busy node pays for. It was [built later](peers-vouch-for-a-write.md). |
 
 ## Figures
 

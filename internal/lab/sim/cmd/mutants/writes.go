@@ -4,6 +4,7 @@ const (
 	pool        = "protocol/replica/pool.go"
 	entryNode   = "protocol/gateway/usualwrite.go"
 	coordinator = "protocol/replica/usualwrite.go"
+	voucher     = "protocol/replica/vouch.go"
 )
 
 // writeMutants are flaws in a hot key's pool, and in the short path of a write.
@@ -36,4 +37,10 @@ var writeMutants = []mutant{
 	{"loggedWhenBuried", coordinator, " || born <= s.store.DerivedUpTo()", ""},
 	{"loggedAnywhere", coordinator, " || !s.env.Scopes.WritesAsUsual(m.Key, s.regions)", ""},
 	{"loggedWhenFull", coordinator, " && s.env.admits(s.room.headroom)", ""},
+
+	{"oneVouchIsEnough", entryNode, "bits.OnesCount8(w.vouched) == topology.Replicas-1", "bits.OnesCount8(w.vouched) > 0"},
+	{"vouchedWhenLate", voucher, " && e.From() > s.closed", ""},
+	{"vouchedUnstored", voucher, " && e.Seq() <= stored", " && stored >= before"},
+	{"vouchedWhenBarred", voucher, " || s.barInForce() != 0", ""},
+	{"vouchedForAnother", voucher, "int(w.seq - run.Prev - 1)", "0"},
 }
