@@ -47,5 +47,8 @@ func (r Result) Replay() string {
 	if r.Homes {
 		command += " -homes"
 	}
+	if r.Watches {
+		command += " -watches"
+	}
 	return command
 }

@@ -57,6 +57,7 @@ var kinds = [kindCount]struct {
 	Freeze:    {blank[freeze], 0},
 	tallying:  {blank[polling], 0},
 	finishing: {blank[finisher], 0},
+	noticing:  {blank[notice], reads | someKeys},
 	checking:  {blank[markSearch], 0},
 }
 

@@ -26,6 +26,7 @@
 //	work that it is given     finisher, gathering
 //	other nodes' frames       node, outbox, linking, neighbours
 //	the regional cut          cut, cutshards, cuthold, watermarks
+//	watches                   feed
 //	scopes                    scopes
 //	mixed prefixes            mixed
 //	time and load             tick, pings, spacing, copyrate, repairshare, steps

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
+	"github.com/waypoint-cache/waypoint/internal/protocol/feed"
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -25,6 +26,7 @@ type Node struct {
 
 	reader    wire.Reader
 	finisher  finisher
+	feed      feed.Feed
 	gathering gathering
 	localReads
 	usualFrames

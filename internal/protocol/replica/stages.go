@@ -81,7 +81,7 @@ func (s *Replica) deactivate() {
 	s.reads.stop()
 	s.writes.stop()
 	s.decisions.decider.Stop()
-	s.phase, s.current = wire.Waiting, false
+	s.phase, s.current, s.store.Tap = wire.Waiting, false, nil
 	s.copying.stop()
 	s.group.stop()
 	s.repair.stop()

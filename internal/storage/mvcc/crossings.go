@@ -386,6 +386,7 @@ func (c *Crossings) Tend(s *Store, budget int, keep func(result *Entry, wait *Wa
 		// A key with no record may have the write's tombstone on disk.
 		over := settled.admits(last.Entry) && !last.overrules(&shown) && (last.Version.Less(shown.Version) || last.Version == top.Version && !s.hasSpilled())
 		if over || Decided(&shown) && last.Version == top.Version && s.hasOnlyResults(last.Entry) || !keep(last.Entry, &x.Wait, last.Version == top.Version && !s.hasSpilled()) {
+			s.tapKey(last.Key)
 			delete(c.byKey, name)
 			c.tell(x, KeptResult{Entry: &Entry{Key: last.Key}})
 		} else {

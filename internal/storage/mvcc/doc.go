@@ -17,5 +17,6 @@
 //   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps, message. Changes of TTL: retime. Decisions: decided, dates.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
 //   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.
+//   - Telling the feed of changes: tap.
 //   - Speed and limits: warm, tunables.
 package mvcc

@@ -90,6 +90,7 @@ func (c *Crossings) Adopt(s *Store, change *CrossingChange) {
 		return
 	}
 	key, hash := change.Key, change.Hash
+	s.tapKey(key)
 	s.RecallAbsent(hash, key)
 	_, top := s.Find(hash, key, &Everything)
 	held := s.allOf(hash, key, top)

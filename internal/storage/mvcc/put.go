@@ -18,6 +18,9 @@ type slot struct {
 
 // put joins r, whose history is h, with the key's settled record.
 func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
+	if s.Tap != nil {
+		s.tapRecord(hash, key, r, h)
+	}
 	var at slot
 	at.had = s.settled.Seek(&at.place, hash, key, &at.old)
 	s.joinAt(&at, hash, key, r, h)

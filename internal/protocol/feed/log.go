@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// log is a stream's recent changes, in the order in which it had them.
+type log struct {
+	batches []*batch
+	bytes   int
+	// dropped covers those that it has no more.
+	dropped wire.Position
+}
+
+// batch does not change once it is in a log.
+type batch struct {
+	wire.Changes
+	// upTo covers its own At, and that of every earlier one.
+	upTo     wire.Position
+	loggedAt stamp.Time
+	bytes    int
+}
+
+func (l *log) add(changes *wire.Changes, now stamp.Time) *batch {
+	const batchBytes, changeBytes = 240, 32
+	b := &batch{Changes: *changes, upTo: changes.At, loggedAt: now, bytes: batchBytes + len(changes.Token)}
+	for _, ch := range b.List {
+		b.bytes += changeBytes + len(ch.Key)
+	}
+	if b.upTo.Merge(&l.dropped); len(l.batches) > 0 {
+		b.upTo.Merge(&l.batches[len(l.batches)-1].upTo)
+	}
+	l.batches, l.bytes = append(l.batches, b), l.bytes+b.bytes
+	return b
+}
+
+// dropOldest returns the bytes that it has freed.
+func (l *log) dropOldest() int {
+	b := l.batches[0]
+	l.batches[0], l.batches = nil, l.batches[1:]
+	l.dropped, l.bytes = b.upTo, l.bytes-b.bytes
+	return b.bytes
+}
+
+// eventBytes is about the size of a change as a client gets it.
+func eventBytes(key, token string) int { return len(key) + len(token) + 48 }
+
+// replay returns, in order, the last change of each wanted key, unless a reader at from has heard of
+// it. That reader then lacks none after since, which is from unless the log falls short or they are too many.
+func (l *log) replay(from *wire.Position, wanted func(key string) bool) (found []wire.Changes, since wire.Position) {
+	since, bytes, met := l.dropped, 0, map[string]bool{}
+	for _, b := range slices.Backward(l.batches) {
+		if from.Covers(&b.upTo) {
+			break
+		}
+		var list []wire.KeyChange
+		heard := from.Covers(&b.At)
+		for _, ch := range b.List {
+			if wanted(ch.Key) && !met[ch.Key] {
+				if met[ch.Key] = true; !heard {
+					list, bytes = append(list, ch), bytes+eventBytes(ch.Key, b.Token)
+				}
+			}
+		}
+		if bytes > MaxReplayBytes {
+			since = b.upTo
+			break
+		}
+		if len(list) > 0 {
+			found = append(found, wire.Changes{At: b.At, Token: b.Token, Era: b.Era, List: list, Replayed: true})
+		}
+	}
+	slices.Reverse(found)
+	since.Merge(from)
+	return found, since
+}
