@@ -14,7 +14,8 @@
 //  4. Call Flush when Dirty, and when a link that had no room has drained.
 //     Waiting until all input at hand has been fed in makes larger batches.
 //  5. While RepairDue, call SendRepair between other work.
-//  6. Call SettleAhead, if it likes, just after output has left.
+//  6. Call SettleAhead, if it likes, just after output has left. In rounds, call
+//     DoChores in its place when ChoresDue.
 //  7. When SyncDue, and every second or so: write what TakeJournal returns, call
 //     BeginSync, sync the journal while other work goes on, and call EndSync.
 //

@@ -46,6 +46,8 @@ type core struct {
 	replicas  []*replica.Replica
 
 	tickAt, streamAt, tickedAt stamp.Time
+	// choresAt is when chores are next due.
+	choresAt stamp.Time
 	// busyAt is when the node last had a client's work in hand.
 	busyAt stamp.Time
 	// fenceAt is when it may next poll the regions; see fence.go.

@@ -29,6 +29,8 @@ const (
 	// settleStep is how many entries SettleAhead takes: some 30 µs of work. After a larger
 	// batch of writes it takes as many as that had, up to maxSettleStep.
 	settleStep, maxSettleStep = 16, 128
+	// A node in rounds does its chores about every choresEvery, for choreEntries in one rest.
+	choresEvery, choreEntries = 96 * ms, 2048
 
 	// keysPerTick bounds the search for a prefix to about 0.1 ms of each tick.
 	keysPerTick = 2048

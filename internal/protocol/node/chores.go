@@ -1,0 +1,19 @@
+package node
+
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+
+// ChoresDue reports whether DoChores should be called in the rest after this round.
+func (n *core) ChoresDue() bool { return n.env.Mono >= n.choresAt && n.clock.Agreed() }
+
+// DoChores takes a millisecond or two, and spares the ticks of the next tenth of a second most of their work.
+func (n *core) DoChores() {
+	budget := choreEntries
+	for _, s := range n.replicas {
+		settled, done := s.DoChores(max(budget, settleStep), n.env.Mono+2*choresEvery)
+		if budget -= settled; !done {
+			return
+		}
+	}
+	// The nodes of a machine share their rounds, and should not all choose the same one.
+	n.choresAt = n.env.Mono + choresEvery*3/4 + stamp.Time(n.env.Rand.Int64N(int64(choresEvery/2)))
+}
