@@ -16,9 +16,9 @@ import (
 // others, so nothing else would stop a bulk load from outrunning them.
 //
 // Each region grants a window: what it applies in windowSpan.
-// A region that stands still, being cut off or copying, is left out, and the
-// backlog that it gathers meanwhile is excused. And a region is as far as two of
-// its replicas are, or as the better of two, so one slow node slows nobody.
+// A region that stands still, being cut off or copying, is left out. So is one whose reports
+// are held up by a slow link. The backlog that it gathers meanwhile is excused. And a region
+// is as far as two of its replicas are, or as the better of two, so one slow node slows nobody.
 type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
@@ -103,6 +103,9 @@ func (s *writes) setWindow() {
 		f := &s.origins[r].follower
 		if f.strained && s.env.Mono-f.movedAt > stillAfter && s.neighbours.listen(r) == nodeview.Unheard {
 			f.strained = false // it is cut off, since one that only lags goes on sending
+		}
+		if s.neighbours.bypassed(r) {
+			f.excusedTill = s.env.Mono + restartSpan
 		}
 		if s.env.Mono < f.excusedTill { // even if no further report comes
 			f.excused = s.own().last - min(f.applied, s.own().last)

@@ -173,13 +173,23 @@ func (s *repair) bestDetour(r stamp.Region, failing bool) (helper topology.NodeI
 	if s.neighbours.silent(r) {
 		best = max(f.direct, min(f.detoured, s.watermark[r]))
 	}
+	return s.bestThird(r, best)
+}
+
+// bestThird returns the counterpart in a third region that holds most of region r's writes, and how far, if that
+// is past beyond. Their reports come seldom and at different moments, so the one in use is allowed for that.
+func (s *repair) bestThird(r stamp.Region, beyond stamp.Time) (helper topology.NodeID, best stamp.Time) {
+	var top stamp.Time
 	for q := range s.remotes {
-		if via := &s.origins[q].inboundStream; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
-			helper, best = via.farNode, via.far.Watermark[r]
+		via := &s.origins[q].inboundStream
+		watermark := via.far.Watermark[r]
+		score := watermark
+		if o := &s.origins[r]; o.spared && via.farNode == o.detour.node {
+			score += renewEvery
 		}
-	}
-	if helper == 0 {
-		return 0, 0
+		if q != r && s.env.Mono-via.farAt < silence && watermark > beyond && score > top {
+			helper, best, top = via.farNode, watermark, score
+		}
 	}
 	return helper, best
 }

@@ -112,6 +112,6 @@ The links' rules alone ran once: no entry came twice to the starved machine, and
 - A starved machine's own clients still wait for seconds, and they set the p99.
 - If a crash makes it part of every quorum, replication does not go ahead of its other work.
 - Nothing moves its replicas away.
-- A counterpart that is late by under about 130 ms keeps its stream. With waits of 40 ms, an eighth of its receiver's entries still came twice.
+- A counterpart that is late by under about 130 ms keeps its stream. With waits of 40 ms, an eighth of its receiver's entries still came twice, [until a later rule](streams-that-are-out-of-step.md).
 - If the peer that feeds a replica dies, and the third cannot take its place, the direct stream needs about 130 ms and a round trip to resume.
 - Two relays still give up their connection after 3 s of silence, however late they have been.
