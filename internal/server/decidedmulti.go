@@ -91,6 +91,15 @@ func (c *plainSession) unwatch([][]byte) error {
 	return nil
 }
 
+// holdTransaction adds one with no WATCH to the run of decisions.
+func (c *plainSession) holdTransaction(o *oneKey) error {
+	command, err := keycmd.EncodeTransaction(nil, o.commands)
+	if err != nil {
+		return err
+	}
+	return c.holdDecision(o.key, command)
+}
+
 func (c *plainSession) execDecision(o *oneKey, w *watched) error {
 	w = cmp.Or(w, &watched{})
 	command, err := keycmd.EncodeTransaction(nil, o.commands)

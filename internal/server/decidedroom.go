@@ -11,6 +11,9 @@ import (
 // allowReply sets how long a decision's reply may be before it has to ask for room. A few calls
 // at a time get all that they could need, and so are spared a second trip to their homes.
 func (c *pipeline) allowReply(r *request) {
+	if r.MakeRoom != nil { // it has its part of a run's
+		return
+	}
 	if r.SideBySide && keycmd.Writes(r.Value) {
 		return // it has no ID, so the writes behind it must not pass it while it waits
 	}

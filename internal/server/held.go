@@ -23,7 +23,7 @@ type held struct {
 	// One of these has an element for each command, and the others are empty.
 	reads     []heldRead
 	writes    []queued
-	decisions [][]byte
+	decisions heldDecisions
 	// bytes is the size of the writes' keys and values, or of the decisions.
 	bytes int
 	// homes are those of the writes' keys.
@@ -61,7 +61,7 @@ func (c *plainSession) holdRead(keys [][]byte, read heldRead) error {
 		return err
 	}
 	h := &c.held
-	if len(h.writes)+len(h.decisions) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+	if len(h.writes)+len(h.decisions.list) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
 	c.hold(keys)
@@ -80,7 +80,7 @@ func (c *plainSession) runHeld() {
 		return
 	case len(h.writes) > 0:
 		c.runWrites()
-	case len(h.decisions) > 0:
+	case len(h.decisions.list) > 0:
 		c.runDecisions()
 		c.countRun()
 	case slices.ContainsFunc(h.reads, func(r heldRead) bool { return r.array || r.command != nil || !r.needsValues() }):
@@ -90,7 +90,7 @@ func (c *plainSession) runHeld() {
 		c.runReads(h.keys)
 		c.countRun()
 	}
-	*h = held{keys: emptied(h.keys), commands: h.commands[:0], ends: h.ends[:0], reads: emptied(h.reads), writes: emptied(h.writes), decisions: emptied(h.decisions)}
+	*h = held{keys: emptied(h.keys), commands: h.commands[:0], ends: h.ends[:0], reads: emptied(h.reads), writes: emptied(h.writes)}
 }
 
 // countRun counts a run that has ended. Like commands in a row share an entry in the slow log.

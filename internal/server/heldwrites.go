@@ -24,7 +24,7 @@ func (c *plainSession) holdWrite(q queued) error {
 	h, size := &c.held, q.size()
 	full := h.goesTogether() && h.bytes+size > maxTogetherBytes
 	homes := c.homesOf(keys)
-	if full || homes != 0 && h.homes&^homes != 0 || len(h.reads)+len(h.decisions) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+	if full || homes != 0 && h.homes&^homes != 0 || len(h.reads)+len(h.decisions.list) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
 	alone := q.verb == expireVerb && (len(h.keys) == 0 || !bytes.Equal(h.keys[len(h.keys)-1], keys[0]))

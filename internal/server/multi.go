@@ -76,7 +76,8 @@ func (c *plainSession) openMulti([][]byte) error {
 	if c.multi != nil {
 		return errNestedMulti
 	}
-	c.multi, c.out = new(multi), resp.AppendOK(c.out)
+	c.say("+OK\r\n")
+	c.multi = new(multi)
 	if w := c.watched; w != nil {
 		c.multi.decides, c.multi.oneKey = true, oneKey{key: w.key, obstacle: w.failure}
 	}
@@ -114,7 +115,8 @@ func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 	if m.decides && m.oneKey.obstacle != nil {
 		return m.oneKey.obstacle
 	}
-	m.queue, c.out = append(m.queue, q), resp.AppendSimple(c.out, "QUEUED")
+	m.queue = append(m.queue, q)
+	c.say("+QUEUED\r\n")
 	return nil
 }
 
@@ -188,11 +190,16 @@ func (c *plainSession) exec([][]byte) error {
 	}
 	c.multi, c.watched = nil, nil
 	err := authorizeQueued(c.user.Load(), m.queue)
+	if !m.decides || w != nil {
+		c.runHeld()
+	}
 	switch {
 	case m.spoilt, w != nil && w.failure != nil:
 		return errAborted
 	case err != nil:
 		return err
+	case m.decides && w == nil:
+		return c.holdTransaction(&m.oneKey)
 	case m.decides:
 		err = c.execDecision(&m.oneKey, w)
 	case len(m.queue) > 0 && m.queue[0].verb.onlyReads():

@@ -36,7 +36,7 @@ func TestAFarPipelineThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
 		first, second := cluster.talkTo(farRegion), cluster.talkTo(farRegion)
 		var input []byte
 		for i := range ahead {
-			input = resp.AppendCommand(input, "GETSET", fmt.Sprint(i), "old")
+			input = resp.AppendCommand(input, []string{"GETSET", "SETNX"}[i%2], fmt.Sprint(i), "old") // unlike commands go in turn
 		}
 		first.Send(string(resp.AppendCommand(input, "GETSET", "fare", "old")))
 		time.Sleep(2 * maxStall)

@@ -89,6 +89,8 @@ const (
 	minTogether = 4
 	// maxTogetherBytes is where logging each value twice costs more than the rounds saved.
 	maxTogetherBytes = 256 << 10
+	// maxDecidedTogetherBytes bounds the commands of a run of decisions, and likewise their replies.
+	maxDecidedTogetherBytes = 1 << 20
 	// maxLocalReadKeys is how many keys a run of reads from the node's own replicas takes.
 	maxLocalReadKeys = 32
 	// maxLocalReadBytes is the largest value for which back-pressure can wait.

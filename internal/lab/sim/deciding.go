@@ -25,6 +25,7 @@ type deciding struct {
 	ledgerKeys [][]byte
 	ledgers    oracle.Ledgers
 	mixed      []*mixedKey
+	locks      []*lock
 	// answered has appends with IDs that were answered, to be sent once more at the end.
 	answered []*errand
 	// eager says that the operator resumes decisions as soon as they halt, and does not wait for the end.
@@ -41,6 +42,8 @@ type deciding struct {
 type caller struct {
 	w  *world
 	at *machine
+	// locks says that most of its work is turns under locks.
+	locks bool
 	callerSession
 }
 
@@ -84,6 +87,7 @@ func (w *world) planDecisions() {
 	for i := range w.IntN(maxMixedKeys + 1) {
 		w.mixed = append(w.mixed, w.newMixedKey(i, name("mixed", i)))
 	}
+	w.planLocks()
 	w.eager = w.percent(30)
 	w.declareDecidedKeys()
 }
@@ -93,12 +97,16 @@ func (w *world) decidedKeys() [][]byte {
 	for _, k := range w.mixed {
 		keys = append(keys, k.name)
 	}
+	for _, l := range w.locks {
+		keys = append(keys, l.name)
+	}
 	return keys
 }
 
 func (w *world) startCallers() {
-	for range 2 + w.IntN(6) {
-		c := &caller{w: w, at: pick(w.dice, w.machines...)}
+	others := 2 + w.IntN(6)
+	for i := range others + pick(w.dice, 0, 3, 5) {
+		c := &caller{w: w, at: pick(w.dice, w.machines...), locks: i >= others}
 		w.callers = append(w.callers, c)
 		c.rest()
 	}
@@ -145,6 +153,7 @@ func (c *caller) act() {
 		c.merge(&other.callerSession)
 	}
 	switch ledger := w.IntN(len(w.ledgerKeys)); {
+	case c.locks && w.percent(70) && c.takeTurn():
 	case len(w.mixed) > 0 && w.percent(40) && c.useMixed(pick(w.dice, w.mixed...)):
 	case w.percent(60) && w.ledgers.Told(ledger) < maxLedgerBytes:
 		c.appendTo(ledger)

@@ -59,6 +59,7 @@ var kinds = [kindCount]struct {
 	finishing: {blank[finisher], 0},
 	noticing:  {blank[notice], reads | someKeys},
 	checking:  {blank[markSearch], 0},
+	handing:   {blank[handover], 0},
 }
 
 // A trait is what the code that commands share needs to know of one.

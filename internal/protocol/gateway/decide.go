@@ -15,9 +15,10 @@ import (
 
 // decide has a key's home run a command; see package decider.
 //
-// A Plain one first reads its key, so that its token covers the writes which this region has acknowledged.
-// So does one that has waited, or that follows plain writes. Any other does so only if the home sends it
-// back, as it does if the key has marks. Should that read find a value which is only in a commit record,
+// A Plain one first reads its key, unless a poll has shown that its group answers; see handover.go. A
+// refusal can then say that nothing was done. One that has waited reads it too, and so does one that follows plain
+// writes. Any other does so only if the home sends it back, as it does if the key has marks.
+// Should that read find a value which is only in a commit record,
 // the key is given it, since a decider looks at no other shard. Another region's home names a time of its
 // own for that read, so that it finds the atomic writes which the home has acknowledged.
 type decide struct {
@@ -52,7 +53,7 @@ func (op *Op) Watched(i int) *wire.Watch {
 func (r *Result) Copied() bool { return r.Found && r.Type != table.String && !r.Version.Less(r.date) }
 
 func (c *decide) check(g *Gateway) error {
-	c.command, c.looks = c.Value, c.Plain
+	c.command = c.Value
 	return c.write.check(g)
 }
 
@@ -77,7 +78,7 @@ func (c *decide) start(g *Gateway) {
 	if !g.plan(c.Op, c.Keys) {
 		return
 	}
-	if c.looks = c.looks || g.needsGuard(c.Op) || c.followsPlainWrites(g); !c.looks {
+	if c.looks = c.looks || g.needsGuard(c.Op) || c.Plain && (!c.far.polled || g.hasWaited(c.Op)) || c.followsPlainWrites(g); !c.looks {
 		c.send(g)
 		return
 	}
@@ -91,7 +92,7 @@ func (c *decide) start(g *Gateway) {
 
 // followsPlainWrites reports whether its connection has made writes that the key's home may have yet to see.
 func (c *decide) followsPlainWrites(g *Gateway) bool {
-	return c.afterPlainWrites() && g.env.Scopes.HomeOf(c.Keys[0], g.env.Map).Region != g.home
+	return c.afterPlainWrites() && !c.far.polled && g.env.Scopes.HomeOf(c.Keys[0], g.env.Map).Region != g.home
 }
 
 func (op *Op) afterPlainWrites() bool { return op.Follows != 0 || len(op.Own) > 0 }

@@ -31,6 +31,7 @@ type farCalls struct {
 type farCharge struct {
 	counted, light bool
 	homing
+	polledFor
 }
 
 // farRoute has the regions that a far part may go to, best first.

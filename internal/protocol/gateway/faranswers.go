@@ -89,7 +89,7 @@ func (g *Gateway) releaseAnswers() {
 			g.announce(a.op)
 			return true
 		}
-		g.deliver(a.op)
+		g.conclude(a.op)
 		return true
 	})
 }
@@ -107,6 +107,9 @@ func (g *Gateway) mustAnnounce(op *Op) bool {
 
 // announces reports whether an Op must, or else may have written and is within the floor.
 func (g *Gateway) announces(op *Op) bool {
+	if op.Kind == Decide && op.far.polled && g.env.Scopes.Of(op.Keys[0]).Has(g.home) { // every shard is told; see handover.go
+		return false
+	}
 	if g.mustAnnounce(op) {
 		return true
 	}
@@ -146,7 +149,7 @@ func (g *Gateway) announce(made *Op) {
 				made.Err = errUnshown
 			}
 			if left--; left == 0 {
-				g.deliver(made)
+				g.conclude(made)
 			}
 		}})
 	}

@@ -16,9 +16,10 @@ type Poll struct {
 	era stamp.Time
 }
 
-// StartPoll begins one.
-func (g *Gateway) StartPoll() *Poll {
+// StartPoll begins one, which also announces a past to those shards.
+func (g *Gateway) StartPoll(announced *stamp.Vector) *Poll {
 	p := &Poll{scopes: g.env.Scopes}
+	p.op.request.Announced = *announced
 	p.op.Kind, p.op.Done = tallying, func(*Op) { p.done = true }
 	c := g.inBackground(&p.op).(*polling)
 	c.poll = p

@@ -35,10 +35,10 @@ func (g *Gateway) stallOf(op *Op) (_ *stall, arrived stamp.Time) {
 }
 
 // needsGuard reports whether a write that has no first round must have one, to find what it may undo.
-func (g *Gateway) needsGuard(op *Op) bool {
-	if !op.SideBySide {
-		return false
-	}
+func (g *Gateway) needsGuard(op *Op) bool { return op.SideBySide && g.hasWaited(op) }
+
+// hasWaited reports whether a write may have stood still for so long that its client has given up.
+func (g *Gateway) hasWaited(op *Op) bool {
 	s, _ := g.stallOf(op)
 	return s != nil || op.Queued != 0 || op.Gap.Ago != 0
 }

@@ -37,6 +37,10 @@ func (n *Node) gather() {
 	if g.poll != nil || len(n.env.Askers) == 0 || n.env.Mono < g.notBefore {
 		return
 	}
-	g.poll, g.askers, n.env.Askers = n.gateway.StartPoll(), n.env.Askers, nil
+	var announced stamp.Vector
+	for i := range n.env.Askers {
+		announced.Merge(&n.env.Askers[i].Announced)
+	}
+	g.poll, g.askers, n.env.Askers = n.gateway.StartPoll(&announced), n.env.Askers, nil
 	g.notBefore = max(g.notBefore, n.env.Mono-tallyBurst) + min(tallyEvery*stamp.Time(g.poll.Shards()), n.env.Tuning.Heartbeat)
 }

@@ -29,12 +29,15 @@ func (n *Node) onUsual(from topology.NodeID, m *wire.Usual) error {
 	return nil
 }
 
-func (n *Node) usualDue() bool { return n.gateway.UsualDue() || n.answerer.Loaded() }
+func (n *Node) usualDue() bool {
+	return n.gateway.UsualDue() || n.answerer.Loaded() || n.gateway.PollDue()
+}
 
 // flushUsual comes before the replicas' flush, which then has what these reads need of peers.
 func (n *Node) flushUsual() {
 	for n.usualDue() {
 		n.gateway.FlushUsual()
+		n.gateway.FlushPoll()
 		if n.answerer.Loaded() {
 			n.answerer.Answer()
 		}

@@ -8,7 +8,8 @@ import (
 )
 
 // A plain read must show a write or a decision that another region has made for a caller in this one. Nodes learn
-// of the floor at different moments, so the caller's node announces its past to the key's group.
+// of the floor at different moments, so the caller's node announces its past to the key's group. For a plain
+// decision it has a poll announce that to every group; see gateway/handover.go.
 //
 // A replica takes that once its own floor covers it, so that no reader comes to depend on what other shards
 // lack. It answers when a peer has echoed a report that carries it. Two replicas then know, and a fresh read
@@ -20,6 +21,9 @@ const unannounced = math.MaxUint64
 // announce returns what echoed must reach before such a request is answered.
 func (s *reads) announce(req *wire.Request) (fresh uint64) {
 	past := req.Cut
+	if req.Verb == wire.Tally {
+		past = req.Announced
+	}
 	if _, awaits := s.env.Awaits(&past, s.Horizon); awaits {
 		return unannounced
 	}

@@ -4,7 +4,7 @@
 // those bytes, the key's State and the time to a Runner, and gets the next State and a
 // Reply. The same inputs always give the same outputs.
 //
-//	commands and their bytes   table, encode, transaction, script
+//	commands and their bytes   table, encode, transaction, script, kin
 //	replies                    reply
 //	any type                   keys, lifetime
 //	strings                    strings, numbers
@@ -135,11 +135,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	s.Replaced = false
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
 	r.preparing, r.retimed = 0, false
-	if len(call.Command) > 0 && call.Command[0] == codeTransaction {
-		r.transaction(call.Command[1:])
-	} else {
-		r.runOne(call.Command)
-	}
+	r.runOne(call.Command)
 	if len(r.out)-len(dst) > MaxReplyBytes {
 		r.broken = errLargeReply
 	}
@@ -164,8 +160,12 @@ func (r *Runner) Deleted() bool { return r.deleted && r.broken == nil }
 // KeptTTL reports whether the last Run left its key's TTL alone. One that replaces no TTL by none has not.
 func (r *Runner) KeptTTL() bool { return !r.deleted && !r.retimed || r.broken != nil }
 
-// runOne runs a script, or a command of the table.
+// runOne runs a transaction, a script, or a command of the table.
 func (r *Runner) runOne(command []byte) {
+	if len(command) > 0 && command[0] == codeTransaction {
+		r.transaction(command[1:])
+		return
+	}
 	if len(command) > 0 && (command[0] == codeScript || command[0] == codeReadOnlyScript) {
 		r.script(command[1:], command[0] == codeReadOnlyScript)
 		return

@@ -88,6 +88,24 @@ func (r Reply) Elements() (Reply, bool) {
 	return rest, kind == kindArray
 }
 
+// Cut splits off the first of several replies, with all its elements.
+func (r Reply) Cut() (first, rest Reply) {
+	rest = r
+	for left := int64(1); left > 0 && len(rest) > 0; left-- {
+		var kind byte
+		var n int64
+		switch kind, _, n, rest = rest.next(); kind {
+		case kindArray, kindSet, kindPairs:
+			left += n
+		case kindMap:
+			left += 2 * n
+		case kindPair:
+			left += 2
+		}
+	}
+	return r[:len(r)-len(rest)], rest
+}
+
 // Count returns how many elements the reply has, at any depth.
 func (r Reply) Count() (n int) {
 	for ; len(r) > 0; n++ {
