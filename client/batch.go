@@ -197,15 +197,29 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 		}
 	}
 	b.client.watcher.rouse()
-	if ctx.Done() == nil { // a receive costs half as much as a select
+	ends := ctx.Done()
+	if ends == nil { // a receive costs half as much as a select
 		<-b.done
 		return nil
 	}
 	select {
 	case <-b.done:
 		return nil
-	case <-ctx.Done():
-		b.shared.Store(true)
-		return ctx.Err()
+	case <-ends:
+		return b.giveUp(ctx.Err())
 	}
+}
+
+// giveUp ends an attempt whose caller leaves, so that no call is sent or copied any more.
+// It returns nil if the answers came first.
+func (b *batch) giveUp(err error) error {
+	if b.pending.Load() == 0 {
+		<-b.done
+		return nil
+	}
+	b.shared.Store(true)
+	for i := range b.calls {
+		b.calls[i].settled.Store(true)
+	}
+	return err
 }

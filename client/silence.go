@@ -41,8 +41,10 @@ func (c *conn) listen(since, now instant, slept time.Duration) (silent bool) {
 		}
 		return false
 	}
-	q.unheard += min(slept, now-max(since, pingAt))
-	if q.unheard < c.patience() {
+	if !c.awaitsWriter() {
+		q.unheard += min(slept, now-max(since, pingAt))
+	}
+	if q.unheard < c.patience() || c.hasUnread() || c.waiting.Load() != since {
 		return false
 	}
 	q.silentAt, q.rescueAt = now, now
@@ -100,7 +102,7 @@ func (c *conn) ping(now instant) {
 	if c.push(&c.probe, now) == nil {
 		c.pingAt.Store(max(now, 1))
 		c.timed = nil // that call may be waiting for its token, which is no trip
-		c.dueAt, c.roundAt = 0, 0
+		c.dueAt, c.roundAt, c.pingUnsent = 0, 0, true
 		c.wakeIfDue(now)
 	}
 }

@@ -28,6 +28,13 @@ const (
 	maxUnsentBytes = 64 << 20
 	maxQueuedCalls = 1 << 18
 
+	// A server has in line minWindow commands at most, and as many as it took in the last
+	// windowSpan and round trip; see window.go.
+	minWindow  = 512
+	windowSpan = 100 * time.Millisecond
+	// A call waits one part in readingShare beyond its timeout, while its answer may be among those unread.
+	readingShare = 4
+
 	// bulkBytes is the size from which a value travels on bulkLane.
 	bulkBytes = 32 << 10
 	// tripSamples is how many round trips a connection's mean is over.

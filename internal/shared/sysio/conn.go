@@ -47,6 +47,18 @@ func Wrap(plain net.Conn) net.Conn {
 	return c
 }
 
+// HasInput reports whether a read from what Wrap has returned would find bytes. Any goroutine may
+// call it. It is false for all but a bare socket.
+func HasInput(wrapped net.Conn) (has bool) {
+	if c, ok := wrapped.(*Conn); ok {
+		_ = c.raw.Control(func(fd uintptr) { // a closed socket has none
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			has = n > 0
+		})
+	}
+	return has
+}
+
 func (c *Conn) Read(p []byte) (int, error) {
 	c.in.p = p
 	switch err := c.raw.Read(c.in.call); {

@@ -6,3 +6,6 @@ import "net"
 
 // Wrap returns plain. Only the client is built for these systems.
 func Wrap(plain net.Conn) net.Conn { return plain }
+
+// HasInput cannot tell here.
+func HasInput(net.Conn) bool { return false }
