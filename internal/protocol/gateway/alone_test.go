@@ -57,6 +57,7 @@ func (*bench) LatestAgo(ago stamp.Time) stamp.Time { return stamp.Second - ago }
 func (*bench) Floor() (stamp.Time, bool)           { return 0, false }
 func (b *bench) Mix(p mixed.Prefix)                { b.gateway.env.Mixed.Add(p) }
 func (b *bench) Serving(keyspace.Shard) bool       { return b.holds }
+func (b *bench) Ping(to topology.NodeID)           { b.gateway.Pinged(to) }
 
 func (b *bench) Ask(to topology.NodeID, _ keyspace.Shard, req *wire.Request) {
 	if b.onAsk != nil {

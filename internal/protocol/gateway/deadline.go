@@ -124,13 +124,13 @@ func (g *Gateway) timeForQueues() stamp.Time { return min(queueStages*g.Queueing
 //
 // One without an ID gets no such time, since it holds up the plain commands behind it.
 func (g *Gateway) mayYetBeConfirmed(op *Op) bool {
-	if !op.started || !op.is(writes) || op.request.Verb != wire.Write || op.ID == (stamp.Version{}) ||
-		g.env.Mono >= op.deadline+nodeview.Silence || g.waiting >= crowdInVain {
+	if !op.started || !op.is(writes) || op.request.Verb != wire.Write || op.ID == (stamp.Version{}) || g.waiting >= crowdInVain {
 		return false
 	}
-	heard := func(to *peer) bool { return g.env.Mono-to.heardAt < nodeview.Silence }
+	heard := func(to *peer) bool { return g.env.Mono-to.heardAt < nodeview.Silence+pingLasts*to.pingTrip }
 	return !slices.ContainsFunc(op.parts, func(p part) bool {
-		return !p.done && (p.out == 0 || p.isFar() || !g.hasQuorum(p, heard))
+		return !p.done && (p.out == 0 || p.isFar() || !g.hasQuorum(p, heard) ||
+			g.env.Mono >= op.deadline+nodeview.Silence+2*min(g.secondLag(p), maxQueueing/2))
 	})
 }
 

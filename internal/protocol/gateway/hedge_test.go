@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -36,29 +37,36 @@ func TestWhenARequestIsHedged(t *testing.T) {
 	}
 }
 
-func TestHedgesBeyondTheBudgetWaitLongerOnABusyNode(t *testing.T) {
+func TestACopyGoesOnlyToAReplicaThatIsQuickerThanTheWait(t *testing.T) {
+	const never = stamp.Second
 	for name, c := range map[string]struct {
-		reads, hedges uint64
-		silent, alone bool
-		gap, want     stamp.Time
+		// The others answer pings after trip. Silent is how long the first has owed an answer to one.
+		trip, silent, want stamp.Time
 	}{
-		"within the budget":            {reads: 10_000, hedges: 1000, gap: 4 * ms, want: 18 * ms},
-		"beyond it":                    {reads: 2000, hedges: 1000, gap: 4 * ms, want: (18 + 16*4) * ms},
-		"from a node known for silent": {reads: 2000, hedges: 1000, gap: 4 * ms, silent: true, want: 18 * ms},
-		"to a group that is down":      {reads: 2000, hedges: 1000, gap: 4 * ms, alone: true, want: 18 * ms},
-		"with processors to spare":     {reads: 2000, hedges: 1000, want: 2 * ms},
+		"quick ones":                   {trip: ms, want: 2 * ms},
+		"slow ones":                    {trip: 30 * ms, want: 60 * ms},
+		"slow ones, from a paused one": {trip: 30 * ms, silent: 100 * ms, want: 2 * ms},
+		"ones that answer nothing":     {trip: never, want: never},
 	} {
 		n, op := linked(t)
 		p := &op.parts[0]
-		for _, other := range n.routes[0] {
-			other.silent = c.alone
+		others := slices.DeleteFunc(slices.Clone(n.routes[0]), func(other *peer) bool { return other == p.to })
+		for _, other := range others {
+			other.lag = lag{pingedAt: n.env.Mono, owedSince: n.env.Mono - ms, pingTrip: c.trip, pongAt: n.env.Mono}
 		}
-		n.flushGap, n.counts.Reads, n.counts.Hedges, p.to.silent = c.gap, c.reads, c.hedges, c.silent
-		for n.tickBudget(); !n.overdue(op, p); {
+		if c.silent != 0 {
+			p.to.owedSince = n.env.Mono - c.silent
+		}
+		for n.env.Mono-p.sentAt < never && !n.overdue(op, p) {
 			n.env.Mono += ms
+			for _, other := range others {
+				if other.owedSince != 0 && n.env.Mono-other.pingedAt >= c.trip {
+					other.ponged(other.pingedAt, n.env.Mono)
+				}
+			}
 		}
 		if got := n.env.Mono - p.sentAt; got != c.want {
-			t.Errorf("a hedge %s left after %v, want %v", name, got.Duration(), c.want.Duration())
+			t.Errorf("a hedge to %s left after %v, want %v", name, got.Duration(), c.want.Duration())
 		}
 	}
 }
@@ -111,7 +119,9 @@ func TestAReplicaThatStuttersIsAvoidedForLongerEachTime(t *testing.T) {
 	avoidedFor := func(after stamp.Time) stamp.Time {
 		n.env.Mono += after
 		n.suspect(sick)
+		n.env.Mono += n.patience(sick)
 		n.hear(sick)
+		sick.ponged(sick.pingedAt, n.env.Mono)
 		began := n.env.Mono
 		for next, _ := n.choose(0, 0); next != sick; next, _ = n.choose(0, 0) {
 			n.env.Mono += ms
@@ -128,16 +138,29 @@ func TestAReplicaThatStuttersIsAvoidedForLongerEachTime(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatOnlyHeldItsRequestsIsNotAvoided(t *testing.T) {
+	n, op := linked(t)
+	holder := op.parts[0].to
+	n.suspect(holder)
+	n.env.Mono += ms
+	n.hear(holder)
+	if next, _ := n.choose(0, 0); next != holder {
+		t.Error("it was avoided, though it answered a ping at once")
+	}
+}
+
 func TestAReplicaThatStuttersRelapsesOnPingsAlone(t *testing.T) {
 	n, op := linked(t)
 	sick := op.parts[0].to
 	n.suspect(sick)
+	n.env.Mono += n.patience(sick)
 	// It runs in the first half of each 100 ms, and then answers a ping at once.
 	chosenAfter := func(span stamp.Time, stutters bool) (chosen bool) {
 		for at := stamp.Time(0); at < span; at += ms {
 			n.env.Mono += ms
 			if (!stutters || at%(100*ms) < 50*ms) && (sick.silent || sick.heardAt <= sick.pingedAt) {
 				n.hear(sick)
+				sick.ponged(sick.pingedAt, n.env.Mono)
 			}
 			n.tickSuspects(true)
 			next, _ := n.choose(0, 0)

@@ -48,6 +48,8 @@ func TestANewcomerThatRefusesIsNoPartOfAQuorum(t *testing.T) {
 				l.Proceed()
 			}
 		}
+		sound.ponged(l.env.Mono, l.env.Mono)
+		newcomer.ponged(l.env.Mono, l.env.Mono)
 		l.node.ExpectReads() // which keeps its heartbeat quick
 		l.tick(0)
 	}

@@ -48,7 +48,7 @@ func (o *entryOwner) Hedge(crowd *usual.Crowd) (next *usual.Lane, hopeless bool)
 	}
 	to, _ := g.choose(p.shard, p.tried)
 	// One that is kept waiting may need more than some of its riders do.
-	if hopeless = crowd.Held != 0 && g.env.Mono-crowd.Began >= nodeview.ReadWait/2; to == nil || hopeless {
+	if hopeless = crowd.Held != 0 && g.env.Mono-crowd.Began >= nodeview.ReadWait/2; to == nil || hopeless || !g.isWorthACopy(&p, to) {
 		return nil, hopeless
 	}
 	g.counts.Hedges++

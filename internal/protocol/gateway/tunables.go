@@ -102,6 +102,9 @@ const (
 	shunFor       = 100 * ms
 	relapseWithin = 250 * ms
 	maxRest       = 16 * shunFor
+	// A request that one replica has refused is not passed on to one that is hopelessLag behind. Its
+	// reports would soon be so late that its peers stopped serving.
+	hopelessLag = nodeview.StaleAfter / 2
 	// restPing is how long such a node may be quiet, while it is avoided, before it gets a ping.
 	restPing = 12 * ms
 )
