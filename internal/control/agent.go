@@ -123,6 +123,7 @@ type Agent struct {
 	notice    string
 	// awaitsOperator says that a replica of this node did so at the last report.
 	awaitsOperator bool
+	hunger         hunger
 }
 
 // Start reads the cached map and begins to answer other nodes.

@@ -10,7 +10,7 @@ import (
 // sameAs reports whether a draft has no change.
 func (s *State) sameAs(o *State) bool {
 	return !s.Scopes.Newer(o.Scopes) && s.Founding == o.Founding && s.Closed == o.Closed && s.WoundDown == o.WoundDown &&
-		slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
+		slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) && slices.Equal(s.Starved, o.Starved) &&
 		slices.Equal(s.Target, o.Target) && slices.Equal(s.Draining, o.Draining) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Forgotten, o.Forgotten) &&
 		slices.Equal(s.Invited, o.Invited) && slices.EqualFunc(s.Charters, o.Charters, func(p, q packet) bool { return p.Index == q.Index })
 }
@@ -32,6 +32,9 @@ func logChanges(log *slog.Logger, old, next *State) {
 			log.Info("admitted a node", "member", n.Name, "zone", n.Zone, "addr", n.PeerAddr, "drained", slices.Contains(next.Draining, n.ID))
 		} else if was != n {
 			log.Info("a node has new addresses", "member", n.Name, "addr", n.PeerAddr)
+		}
+		if slices.Contains(next.Starved, n.ID) && !slices.Contains(old.Starved, n.ID) {
+			log.Warn("a node is starved of processors, so its replicas move to any that can take them", "member", n.Name)
 		}
 	}
 	for _, n := range old.Nodes {

@@ -70,14 +70,19 @@ type member struct {
 	// halted and haltedAt are what it reports as such.
 	halted   []keyspace.Shard
 	haltedAt stamp.Time
-	starts   int
-	err      error
+	// It has stalled and worked so long by spentAt, and does for these shares of the time since.
+	stalled, worked time.Duration
+	stalls, works   float64
+	spentAt         time.Time
+
+	starts int
+	err    error
 }
 
 func simulate(t *testing.T, story func(c *cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
 		defer cancel()
 		c := &cluster{
 			T: t, ctx: ctx, dir: t.TempDir(), nodes: map[string]*member{}, published: map[string]*topology.Region{}, tables: map[int]*topology.Scopes{},
@@ -228,7 +233,8 @@ func (m *member) Status() node.Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	status := node.Status{Ready: m.view != nil, Now: stamp.Of(time.Now())}
-	if m.view == nil {
+	stalled, worked := m.spent()
+	if status.Stalled, status.Worked = stamp.Span(stalled), stamp.Span(worked); m.view == nil {
 		return status
 	}
 	var holds stamp.Vector

@@ -188,9 +188,9 @@ func (t *tenure) look(home *State) view {
 func (s *State) Planned(present Present) []plan.Node {
 	list := make([]plan.Node, len(s.Nodes))
 	for i, n := range s.Nodes {
-		list[i] = plan.Node{Node: n, Draining: slices.Contains(s.Draining, n.ID)}
+		list[i] = plan.Node{Node: n, Draining: slices.Contains(s.Draining, n.ID), Starved: slices.Contains(s.Starved, n.ID)}
 		if r := present[n.Name]; r != nil {
-			list[i].Health, list[i].Replicas = plan.Alive, r.Replicas
+			list[i].Health, list[i].Replicas, list[i].Stalling = plan.Alive, r.Replicas, r.Stalling
 		}
 	}
 	return list
@@ -222,6 +222,7 @@ func (t *tenure) govern() (calm bool, err error) {
 
 // place plans the replicas of a draft.
 func (t *tenure) place(next *State, v view) {
+	next.listStarved(v)
 	list := next.Planned(v.present)
 	load := plan.TargetOf(next.Groups).Load()
 	deadAfter, silent := min(t.agent.cfg.DeadAfter, asGoodAsNever), 0

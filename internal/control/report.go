@@ -35,6 +35,9 @@ type Report struct {
 	Ready bool `json:"ready,omitempty"`
 	// Stopping says that the node may be about to restart; see restart.go.
 	Stopping bool `json:"stopping,omitempty"`
+	// Stalling says that the node gets too little processor time, and Starved that this has lately lasted; see starved.go.
+	Stalling bool `json:"stalling,omitempty"`
+	Starved  bool `json:"starved,omitempty"`
 
 	// Voter is the node's Raft identity. Sitting says that it is in use, and
 	// CaughtUp that it has applied the Raft group's log.
@@ -85,6 +88,9 @@ func (a *Agent) report(vitals bool) Report {
 		status := host.Status()
 		r.Ready = status.Ready
 		r.Replicas = plan.Describe(status.Replicas)
+		a.mu.Lock()
+		r.Stalling, r.Starved = a.hunger.note(time.Now(), status.Stalled.Duration(), status.Worked.Duration(), max(a.cfg.DeadAfter, leastHunger))
+		a.mu.Unlock()
 		limit := cmp.Or(a.tunedLimit.Load(), a.cfg.MemoryLimit)
 		if step := limit / memorySteps; step > 0 {
 			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, limit/100*fullPercent

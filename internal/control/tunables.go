@@ -82,6 +82,14 @@ const (
 	asGoodAsNever = 20 * 365 * 24 * time.Hour
 	// maxForgotten bounds the names of drained nodes that a region keeps.
 	maxForgotten = 1024
+	// A node stalls in a hungerSample of which it stands still for one part in starvedShare. It is starved once
+	// it has done so for DeadAfter and leastHunger, and then for starvedRests times as long, since an idle node may not stall.
+	hungerSample = 10 * time.Second
+	starvedShare = 4
+	leastHunger  = time.Minute
+	starvedRests = 10
+	// If over one node in mostStarved stalls, the others could not take their work.
+	mostStarved = 4
 	// Every node hears of every decision, so larger regions make fewer, larger ones.
 	planGapPerNode = 3 * time.Millisecond
 )

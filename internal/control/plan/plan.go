@@ -103,7 +103,11 @@ type Node struct {
 	Replicas
 	Health   Health
 	Draining bool
+	// Stalling nodes get replicas only if no other can. Starved ones also give up theirs, if another can take them.
+	Stalling, Starved bool
 }
+
+func (n Node) short() bool { return n.Stalling || n.Starved }
 
 func (n Node) open() bool    { return n.Health == Alive && !n.Draining }
 func (n Node) leaving() bool { return n.Health == Dead || n.Draining }

@@ -6,7 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// Retarget takes dead and draining nodes out of a Target. If grow is set it
+// Retarget takes dead, draining and starved nodes out of a Target. If grow is set it
 // also puts idle nodes to work: first in place of nodes that sit in several
 // replica sets, then as new replica sets. A replica that fits nowhere else stays where it is.
 func Retarget(old Target, groups []topology.Group, nodes Nodes, grow bool) Target {
@@ -38,7 +38,7 @@ func (p *planner) assign(shard int, to ReplicaSet) {
 
 func (p *planner) spares() (spares []topology.Node) {
 	for _, n := range p.list {
-		if n.open() && p.load[n.ID] == 0 {
+		if n.open() && !n.Starved && p.load[n.ID] == 0 {
 			spares = append(spares, n.Node)
 		}
 	}
@@ -47,12 +47,12 @@ func (p *planner) spares() (spares []topology.Node) {
 
 func (p *planner) evacuate() {
 	for _, n := range p.list {
-		if !n.leaving() {
+		if !n.leaving() && !n.Starved {
 			continue
 		}
 		for shard, replicaSet := range p.target {
 			if i := slices.Index(replicaSet[:], n.ID); i >= 0 {
-				if heir := p.heir(replicaSet.without(i)); heir != 0 {
+				if heir := p.heir(replicaSet.without(i)); heir != 0 && (n.leaving() || !p.byID[heir].short()) {
 					p.assign(shard, replicaSet.with(i, heir))
 				}
 			}
@@ -95,6 +95,9 @@ func (p *planner) heir(partners pair) topology.NodeID {
 		cost := 4*p.load[n.ID] - 3*(linked[n.ID][0]+linked[n.ID][1])
 		if shared[n.ID] == p.load[n.ID] {
 			cost = -7 - shared[n.ID]
+		}
+		if n.short() {
+			cost += len(p.target) * 8 // more than any load makes
 		}
 		rank := []float64{float64(cost), machines[n.machine()], zones[n.Zone], float64(bereft[n.ID])}
 		if best == 0 || slices.Compare(rank, bestRank) < 0 {

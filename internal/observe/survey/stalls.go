@@ -48,6 +48,17 @@ func (d *diagnosis) stallingNodes(region *topology.Region) {
 	}
 }
 
+// starvedNodes tells of those that the region's leader has listed.
+func (d *diagnosis) starvedNodes(region *topology.Region) {
+	var names []string
+	for _, id := range region.Starved {
+		names = append(names, d.name(id))
+	}
+	if len(names) > 0 {
+		d.add(false, "starved of CPU, so other nodes take their replicas if they can: %s; mend the machine and restart them", some(names))
+	}
+}
+
 // slowToAnswer goes by its peers' word, and so also finds a node whose network is slow.
 // Such a node finds all others slow, so the best trip to each node is what counts.
 func (d *diagnosis) slowToAnswer(region *topology.Region) {

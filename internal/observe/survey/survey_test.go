@@ -85,6 +85,8 @@ func TestProblemsNameTheirCause(t *testing.T) {
 			s.Reports[west].Recent.StalledShare, s.Reports[topology.MakeID(1, 7)].Recent.StalledShare = 0.91, 0.3
 			s.Reports[east].Recent.StalledShare = 0.05
 		}, []string{"us-west-41 (91% of the time), us-west-7 (30% of the time)"}},
+		"a starved node": {func(s *Survey) { s.Map.Regions[1].Starved = []topology.NodeID{west} },
+			[]string{"starved of CPU, so other nodes take their replicas if they can: us-west-41"}},
 		"a node with a slow network": {func(s *Survey) {
 			const quick, slow = Lag(time.Millisecond), Lag(40 * time.Millisecond)
 			b, c := topology.MakeID(1, 42), topology.MakeID(1, 43)

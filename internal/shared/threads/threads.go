@@ -39,9 +39,9 @@ func Govern(most int) {
 	go func() {
 		var s scarcity
 		due := time.NewTimer(window)
-		for at, used := time.Now(), workTime(); ; due.Reset(g.nextWindow()) {
+		for at, used := time.Now(), WorkTime(); ; due.Reset(g.nextWindow()) {
 			least := awaitLook(due.C)
-			now, nowUsed := time.Now(), workTime()
+			now, nowUsed := time.Now(), WorkTime()
 			if pressed.Swap(false) {
 				g.beginSpan()
 			}
@@ -99,8 +99,8 @@ func use(threads int) {
 	single.Store(threads == 1)
 }
 
-// workTime returns the CPU time that the process has used, but for spinning.
-func workTime() time.Duration {
+// WorkTime returns the CPU time that the process has used, but for spinning.
+func WorkTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - spun.Load())
