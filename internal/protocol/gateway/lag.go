@@ -58,7 +58,7 @@ func (g *Gateway) answersWithin(to *peer, limit stamp.Time) bool {
 // isWorthACopy reports whether the next replica would probably answer before the one that has a part.
 // A write or a read that is held takes it two trips, since it must hear from a peer too.
 func (g *Gateway) isWorthACopy(p *part, next *peer) bool {
-	worth := g.answersWithin(next, max(g.env.Mono-p.sentAt, p.to.behind(g.env.Mono))/2)
+	worth := g.answersWithin(next, max((g.env.Mono-p.sentAt)/2, p.to.behind(g.env.Mono)/2, shortLag))
 	if !worth && g.crawls(next.behind(g.env.Mono)) {
 		g.shun(next)
 		g.watch(next)

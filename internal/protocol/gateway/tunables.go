@@ -102,6 +102,8 @@ const (
 	shunFor       = 100 * ms
 	relapseWithin = 250 * ms
 	maxRest       = 16 * shunFor
+	// A node that is shortLag behind has no queue to speak of, and is always worth a copy.
+	shortLag = 12 * ms
 	// A request that one replica has refused is not passed on to one that is hopelessLag behind. Its
 	// reports would soon be so late that its peers stopped serving.
 	hopelessLag = nodeview.StaleAfter / 2

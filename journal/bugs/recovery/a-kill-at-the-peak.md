@@ -1,0 +1,49 @@
+# A kill at the peak
+
+- About: a crash beside a starved machine stopped the groups that the two shared, and aborted bookings all over the region
+- State: fixed
+- Test: `TestReadsThatWaitForAStarvedReplicaAreNotSentToIt`, `TestAWriteWaitsForAStarvedReplicaThatItNeeds`, `TestACopyGoesOnlyToAReplicaThatIsQuickerThanTheWait`
+
+## What was seen
+
+On sixty machines at 4.4 million operations a second, killing one machine [aborted 3,024 bookings](../../measurements/the-short-path-on-sixty-machines.md#what-stands-in-the-way), and 2,400 in a second run. That one had every node's metrics. Only two replica sets failed, and both had a node on the dead machine and one on a machine that lost 1.3 of its four cores. These are the counts for 3 s at the healthy node of one of them.
+
+| | before the kill | for 9 s after it | then |
+| --- | --- | --- | --- |
+| reads that waited | under 30 | 600 to 4,700 | 19,000 to 39,000 |
+| how long, on average | 12 ms | 12 to 49 ms | 60 to 140 ms |
+| reads that waited at its starved peer | up to 120 | 15 to 650 | 5,000 to 31,000 |
+| seconds that it stood still | 0.03 | 0.03 to 0.2 | up to 2.5 |
+| its watermark's age | 24 to 39 ms | 31 to 53 ms | up to 1.2 s |
+
+## The cause
+
+With two replicas left, the healthy one's watermark follows the starved one's reports. So most reads of those groups wait. Four things then fed on each other.
+
+1. **A read that waited was hedged to the only other replica,** which was the one that it waited for. The reports queued behind those reads, and came later still.
+2. **Every report had the replica look at every waiting read again,** in full. So the cost of a read grew with the number that waited, and the healthy node stalled too.
+3. **Past 88 ms reads were refused, and sent again.** Past 1 s the healthy replica stopped serving, and passed everything on to the starved one.
+4. **A write was refused after about 400 ms, and its retry took two trips,** since a replica first asks for a fresh report if a write's ID is old.
+
+Also, the dead machine's Go clients moved onto starved nodes, and stayed.
+
+## The fix
+
+- A copy goes only to a replica that answers pings in half of the wait so far, or in 12 ms. A refused request is not passed on to one that is 500 ms behind. This replaced the nodes' budget for hedges, which counted copies and knew nothing of where they went.
+- A waiting read keeps what it lacked, and is looked at again when the watermark covers that, or after 22 ms.
+- A write's deadline follows the pings of the second quickest replica.
+- A replica that holds all its requests says nothing, and was taken for one that stutters. New calls then went to the starved one first. It now gets a ping at once, and is not avoided if it answers that promptly. Among replicas that are all avoided, the one with the quickest pings is asked.
+
+## Wrong guesses
+
+- **That a slow disk was the cause,** since with a replica dead every write waits for a sync. The stand-in showed the same failure with a quick disk.
+- **That the simulator had found a wedge,** when a group with a late peer committed nothing for 4 s. Its link had a window of 500 bytes, which the reports alone filled.
+- **That the rule needed no floor.** When every link slowed at once, each replica looked as late as the others, and a read was not copied to the only one that would have answered in time.
+
+## Options that were not built
+
+| option | why not |
+| --- | --- |
+| A deadline in each request, so that a late replica drops it | The request has by then cost its packets, its relay and its decoding. The sender can know sooner. |
+| Letting a read wait longer than 100 ms for a late peer | That is the third promise. |
+| The starved replica closes time ahead of the clock | The watermark also stops at the healthy replica's own writes that are not yet confirmed. |
