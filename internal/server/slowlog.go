@@ -12,8 +12,8 @@ import (
 )
 
 // slowLog has the latest slow commands. It keeps their names and keys, and never a
-// value, a token or a password. Adding allocates nothing once it has filled, since in
-// an overload every command is slow.
+// value, a token or a password. Adding is cheap, since on
+// a crowded machine every command is slow.
 type slowLog struct {
 	mu      sync.Mutex
 	entries [slowEntries]slowEntry
@@ -22,40 +22,46 @@ type slowLog struct {
 }
 
 type slowEntry struct {
-	at                    time.Time
-	took                  time.Duration
-	command, addr, client string
-	keys                  [slowKeys][]byte
-	keyCount              int
+	slowHead
+	keyCount int
+	// keys has the starts of the first few, which have those sizes.
+	sizes [slowKeys]uint8
+	keys  [slowKeys * slowKeyBytes]byte
+}
+
+type slowHead struct {
+	// at is the Server's uptime when it ended.
+	at, took           time.Duration
+	name, addr, client string
 }
 
 // stoodStill stands for a command in the entry of a stall. Commands are timed from when
 // they are read, so those that waited in their sockets meanwhile get no entry of their own.
 const stoodStill = "(node stood still)"
 
-func (l *slowLog) add(entry slowEntry, keys [][]byte) {
-	entry.at, entry.keyCount = time.Now(), len(keys)
+func (l *slowLog) add(command slowHead, keys [][]byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := &l.entries[l.next%slowEntries]
 	l.next++
-	entry.keys = e.keys
-	*e = entry
+	e.slowHead, e.keyCount = command, len(keys)
+	room := e.keys[:]
 	for i, key := range keys[:min(len(keys), slowKeys)] {
-		e.keys[i] = append(e.keys[i][:0], key[:min(len(key), slowKeyBytes)]...)
+		n := copy(room[:slowKeyBytes], key)
+		e.sizes[i], room = uint8(n), room[n:]
 	}
 }
 
-func (e *slowEntry) appendTo(dst []byte, id int64) []byte {
-	words := []string{strings.ToUpper(e.command)}
-	for _, key := range e.keys[:min(e.keyCount, slowKeys)] {
-		words = append(words, survey.Printable(string(key)))
+func (e *slowEntry) appendTo(dst []byte, id int64, uptime time.Duration) []byte {
+	words, keys := []string{strings.ToUpper(e.name)}, e.keys[:]
+	for _, size := range e.sizes[:min(e.keyCount, slowKeys)] {
+		words, keys = append(words, survey.Printable(string(keys[:size]))), keys[size:]
 	}
 	if e.keyCount > slowKeys {
 		words = append(words, fmt.Sprintf("... (%d more keys)", e.keyCount-slowKeys))
 	}
 	dst = resp.AppendArray(dst, 6)
-	for _, n := range []int64{id, e.at.Unix(), e.took.Microseconds()} {
+	for _, n := range []int64{id, time.Now().Add(e.at - uptime).Unix(), e.took.Microseconds()} {
 		dst = resp.AppendInt(dst, n)
 	}
 	return resp.AppendBulk(resp.AppendBulk(resp.AppendCommand(dst, words...), e.addr), e.client)
@@ -85,7 +91,7 @@ func (c *conn) slowlog(args [][]byte) error {
 		}
 		c.out = resp.AppendArray(c.out, int(count))
 		for id := l.next - 1; id >= l.next-count; id-- {
-			c.out = l.entries[id%slowEntries].appendTo(c.out, id)
+			c.out = l.entries[id%slowEntries].appendTo(c.out, id, c.server.uptime())
 		}
 	default:
 		return unknownSubcommand(args)

@@ -29,7 +29,7 @@ func (s *Server) watch() {
 			attached, resumed, stalls = nil, s.backend().Resumed(), s.backend().Stalls()
 			continue
 		case took := <-stalls:
-			s.slow.add(slowEntry{command: stoodStill, took: took}, nil)
+			s.slow.add(slowHead{at: s.uptime(), took: took, name: stoodStill}, nil)
 			continue
 		case <-resumed:
 			s.renewArrivals()

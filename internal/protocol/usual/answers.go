@@ -21,6 +21,8 @@ type answers struct {
 
 // Gather keeps a copy of a frame of answers for TakeAnswers. It reports whether its items are whole.
 func (e *Entry) Gather(from *Lane, frame []byte) bool {
+	prefetch.Head(from, &from.itemsAt)
+	prefetch.Value(&from.firsts)
 	f := answers{from: from}
 	items, ok := f.parse(frame)
 	for rest := items; ok && len(rest) > 0; {
