@@ -38,14 +38,36 @@ func Slot(key []byte) int {
 			key = key[open+1 : open+1+n]
 		}
 	}
-	var crc uint16
-	for t := &crcTables; len(key) >= 4; key = key[4:] {
-		crc = t[3][byte(crc>>8)^key[0]] ^ t[2][byte(crc)^key[1]] ^ t[1][key[2]] ^ t[0][key[3]]
+	return int(crc16(key) % Slots)
+}
+
+// crc16 is CRC-16/XMODEM, which Redis Cluster specifies. It takes eight bytes at a time, and needs
+// no table, which a node that has just woken would have to fetch from memory.
+func crc16(key []byte) uint64 {
+	odd := len(key) % 8 // leading zeros change nothing, so those bytes go first
+	var word uint64
+	if len(key) >= 8 {
+		word = binary.BigEndian.Uint64(key) >> (64 - 8*odd)
+	} else {
+		for _, b := range key {
+			word = word<<8 | uint64(b)
+		}
 	}
-	for _, b := range key {
-		crc = crc<<8 ^ crcTables[0][byte(crc>>8)^b]
+	crc := remainder(word)
+	for key = key[odd:]; len(key) >= 8; key = key[8:] {
+		crc = remainder(crc<<48 ^ binary.BigEndian.Uint64(key))
 	}
-	return int(crc % Slots)
+	return crc
+}
+
+// remainder returns that of q·x^16 by x^16 + x^12 + x^5 + 1. With a for shifts by 4, 11 and 16 added
+// up, the quotient is q/(1+a). In 64 bits that is q(1+a)(1+a^2)(1+a^4)(1+a^8).
+func remainder(q uint64) uint64 {
+	q ^= q>>4 ^ q>>11 ^ q>>16
+	q ^= q>>8 ^ q>>22 ^ q>>32
+	q ^= q>>16 ^ q>>44
+	q ^= q >> 32
+	return (q ^ q<<5 ^ q<<12) % (1 << 16)
 }
 
 // ShardOf returns the shard that holds key in a cluster of so many shards.
@@ -56,18 +78,3 @@ func (s Shard) SlotRange(shards int) (first, last int) {
 	start := func(s int) int { return (s*Slots + shards - 1) / shards }
 	return start(int(s)), start(int(s)+1) - 1
 }
-
-// crcTables are for CRC-16/XMODEM, which Redis Cluster specifies. Table n gives
-// the effect of a byte that n more follow.
-var crcTables = func() (tables [4][256]uint16) {
-	for i := range 256 {
-		crc := uint16(i) << 8
-		for n := range tables {
-			for range 8 {
-				crc = crc<<1 ^ crc>>15*0x1021
-			}
-			tables[n][i] = crc
-		}
-	}
-	return tables
-}()

@@ -10,6 +10,21 @@ func TestSlotsAreThoseOfRedisCluster(t *testing.T) {
 	}
 }
 
+func TestTheCRCIsAsBitByBit(t *testing.T) {
+	var key []byte
+	var want uint16
+	for i := range 2000 {
+		if got := crc16(key); got != uint64(want) {
+			t.Fatalf("%x has the CRC %x, want %x", key, got, want)
+		}
+		key = append(key, byte(i*i*31+i>>3))
+		want ^= uint16(key[i]) << 8
+		for range 8 {
+			want = want<<1 ^ want>>15*0x1021
+		}
+	}
+}
+
 func TestRangesAgreeWithShardOf(t *testing.T) {
 	for _, shards := range []int{1, 12, 133, 256} {
 		next := 0
