@@ -196,7 +196,9 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 			conn.sendAll(b.calls[i:], now)
 		}
 	}
-	b.client.watcher.rouse()
+	if b.client.watcher.rouse(now) {
+		defer b.client.watcher.lull()
+	}
 	ends := ctx.Done()
 	if ends == nil { // a receive costs half as much as a select
 		<-b.done
