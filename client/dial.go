@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 )
@@ -32,4 +33,16 @@ func (d dialer) dial(ctx context.Context, network, addr string) (conn net.Conn, 
 		}
 	}
 	return conn, err
+}
+
+// secured layers TLS over a connection to addr, if the options ask for it.
+func (o *Options) secured(socket net.Conn, addr string) net.Conn {
+	if o.TLS == nil {
+		return socket
+	}
+	config := o.TLS.Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return tls.Client(socket, config)
 }

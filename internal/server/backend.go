@@ -23,6 +23,10 @@ type Backend interface {
 	Lull()
 	Send(*socket.Conn)
 
+	// Watches.
+	Watch(*host.Watch) error
+	Unwatch(*host.Watch)
+
 	// Tokens and time.
 	Admit(*token.Token) error
 	Mark() (token.Mark, error)

@@ -14,6 +14,7 @@
 // Start at conn.handle, which takes the socket's input, and the table in commands.go.
 //
 //	WP.* commands            causal, localread, atomic, fill, ticket, messageid, barrier, dump
+//	watches                  listen
 //	plain commands           plain, plaintoken, expire, multi, writeplan, scan; held, heldreads and heldwrites for runs
 //	decisions, other types   onekey, helddecisions, decidedmulti, scripts, djangoincr, homes
 //	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region

@@ -48,6 +48,7 @@ func (c *checkCommand) judge() (*run, error) {
 		return nil, err
 	}
 	r.checkAnswers()
+	r.checkWatches()
 	r.checkDecisions()
 	r.checkCalls(f, inMicros(c.Slack))
 	r.checkRounds(f, r.checkReadBack())

@@ -24,6 +24,8 @@ type story struct {
 	now    micros
 	faults string
 	stalls []span
+	// watched is what each recorder's watch was told.
+	watched []*stretch
 	setting
 	// final has what the reading back finds, where that is not the key's last write.
 	final map[string][3]*Call
@@ -106,7 +108,9 @@ func (s *story) save(t *testing.T) *checkCommand {
 				w.add(line{Call: s.asRecorded(index, c)})
 			}
 		}
-		w.add(line{Trailer: s.trailer(index, s.stalls, s.now)})
+		end := s.trailer(index, s.stalls, s.now)
+		end.Watched = s.watched
+		w.add(line{Trailer: end})
 		if err := w.close(); err != nil {
 			t.Fatal(err)
 		}

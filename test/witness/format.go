@@ -37,6 +37,8 @@ type trailer struct {
 	Steps []step
 	// Scopes has those that the recorder came to use.
 	Scopes []scope
+	// Watched is what its watch was told.
+	Watched []*stretch
 }
 
 // ping has when a message left by its sender's clock, and came by its receiver's.

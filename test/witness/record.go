@@ -145,6 +145,8 @@ func (r *recorder) run() error {
 	for range receivers {
 		work.Go(r.receiveStreams)
 	}
+	var watched []*stretch
+	work.Go(func() { watched = r.newSession().watchOwnKeys() })
 	var stock map[string]tally
 	if r.Decisions {
 		work.Go(func() { stock = r.shop() })
@@ -175,7 +177,7 @@ func (r *recorder) run() error {
 	r.readBack(writers)
 	r.takeStock(stock)
 	stop()
-	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps, r.knownScopes()[1:]}})
+	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps, r.knownScopes()[1:], watched}})
 	return err
 }
 

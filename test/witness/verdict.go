@@ -23,6 +23,8 @@ const (
 	agreed
 	oneOrder
 	confined
+	heardAll
+	heardFresh
 	heldOnce
 	countedOnce
 	inOrder
@@ -49,6 +51,9 @@ var wording = [promises][2]string{
 	oneOrder:  {"4. a key's writes have one order", "keys"},
 	confined:  {"a scope's keys stay in its regions", "keys"},
 
+	heardAll:   {"a watch hears each key's last change", "keys"},
+	heardFresh: {"an event's token covers its change", "reads"},
+
 	heldOnce:      {"no seat is held twice", "calls"},
 	countedOnce:   {"no increment is lost or doubled", "sizes"},
 	inOrder:       {"a decision reflects all earlier ones", "decisions"},
@@ -60,7 +65,7 @@ var wording = [promises][2]string{
 type finding struct {
 	checked, broken int
 	inconclusive    bool // too much was excused
-	moot            bool // the run had no scopes, or no decisions
+	moot            bool // the run had no scopes, no decisions, or no watch
 	remark          string
 	examples        []string
 }

@@ -97,10 +97,14 @@ type looped struct {
 
 // Counts are a Feed's metrics.
 type Counts struct {
-	Watches, Topics, LogBytes int
+	Watches  int `json:"watches"`
+	Topics   int `json:"topics"`
+	LogBytes int `json:"log_bytes"`
 	// Published counts the changes that the node's replicas have found, Events those that watches were
 	// given, and Resets the watches that ended with a gap.
-	Published, Events, Resets uint64
+	Published uint64 `json:"published"`
+	Events    uint64 `json:"events"`
+	Resets    uint64 `json:"resets"`
 }
 
 // Init readies a Feed.

@@ -43,7 +43,7 @@ type Event struct {
 // change that a read with that cursor may lack.
 type Watch struct {
 	Topics []wire.Topic
-	// Token is the session's. No cursor falls short of it.
+	// Token is the session's. The watch begins once the region has its past.
 	Token token.Token
 	// From, unless nil, is a cursor to resume from.
 	From []byte

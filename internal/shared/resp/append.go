@@ -115,3 +115,11 @@ func appendLine(dst []byte, kind Kind, s string) []byte {
 	}
 	return append(dst, '\r', '\n')
 }
+
+// AppendPush appends the header of n values that no command has asked for. RESP2 has only an array for that.
+func (v Version) AppendPush(dst []byte, n int) []byte {
+	if v == V2 {
+		return AppendArray(dst, n)
+	}
+	return appendHeader(dst, Push, int64(n))
+}

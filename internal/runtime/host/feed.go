@@ -1,0 +1,69 @@
+package host
+
+import (
+	"context"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/feed"
+)
+
+// Watch is a feed.Watch on its way through a Host. The Host owns its Ready.
+type Watch struct {
+	feed.Watch
+	// Hear is given its events, and at last the error that has ended it. It is called without the Host's
+	// lock, by one goroutine for all watches, and so must not block. It may be called once after Unwatch.
+	Hear func(events []feed.Event, err error)
+
+	events []feed.Event
+	err    error
+}
+
+// feeding is guarded by the Host's lock.
+type feeding struct {
+	// watchesDue have events, and eventsDue wakes keepFeeding for them.
+	watchesDue []*Watch
+	eventsDue  chan struct{}
+}
+
+// Watch starts one.
+func (h *Host) Watch(w *Watch) error {
+	w.Ready = func() {
+		if h.watchesDue = append(h.watchesDue, w); len(h.watchesDue) == 1 {
+			signal(h.eventsDue)
+		}
+	}
+	err := ErrStopped
+	h.with(func() {
+		h.node.Feed().Watch(&w.Watch)
+		err = nil
+	})
+	return err
+}
+
+// Unwatch ends one.
+func (h *Host) Unwatch(w *Watch) { h.with(func() { h.node.Feed().Unwatch(&w.Watch) }) }
+
+func (h *Host) keepFeeding(ctx context.Context) {
+	var due []*Watch
+	for {
+		select {
+		case <-h.eventsDue:
+		case <-ctx.Done():
+			return
+		}
+		h.with(func() {
+			if h.node.JournalDue() {
+				h.writeJournal()
+			}
+			if !h.stopped {
+				due, h.watchesDue = h.watchesDue, due
+			}
+			for _, w := range due {
+				w.events, w.err = w.Take(w.events)
+			}
+		})
+		for _, w := range due {
+			w.Hear(w.events, w.err)
+		}
+		due = emptied(due)
+	}
+}
