@@ -158,7 +158,9 @@ func (c *exportCmd) read(ctx context.Context, onlySnapshot bool, begin func(time
 	}
 	fmt.Fprintln(os.Stderr, "reading", m.Regions[r].Name)
 	for _, scope := range m.Scopes.Current().List {
-		if !scope.Regions.Has(r) {
+		if scope.Each {
+			fmt.Fprintf(os.Stderr, "warning: keys that begin with %q are left out, since each region has its own\n", scope.Prefix)
+		} else if !scope.Regions.Has(r) {
 			fmt.Fprintf(os.Stderr, "warning: keys that begin with %q are left out; export them with --region, from one of %s\n", scope.Prefix, m.Names(scope.Regions))
 		}
 	}

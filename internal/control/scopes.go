@@ -28,7 +28,7 @@ func (a *Agent) newestScopes() *topology.Scopes {
 	a.mu.Unlock()
 	if host != nil {
 		if heard := host.Status().Scopes.Table; heard.Newer(newest) {
-			return heard
+			return heard.Shared()
 		}
 	}
 	return newest

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ func FromWaypoint(ctx context.Context, opts Region, m *topology.Map, match strin
 func scanRegion(ctx context.Context, opts Region, m *topology.Map, match string, sink Sink) error {
 	var mu sync.Mutex
 	inTurn := func(page []Row) error {
+		page = slices.DeleteFunc(page, func(row Row) bool { return m.Scopes.InEachRegion([]byte(row.Key)) })
 		mu.Lock()
 		defer mu.Unlock()
 		return sink(page)

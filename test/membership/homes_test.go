@@ -113,3 +113,38 @@ func TestASecondRegionNeedsAChoiceOnceThereAreDecisions(t *testing.T) {
 		t.Errorf("on a free key, got %v", err)
 	}
 }
+
+func TestEachRegionKeepsItsOwnCountAsRegionsComeAndGo(t *testing.T) {
+	r := small(t, 2)
+	expect := func(region string, want int64) {
+		t.Helper()
+		state, _ := r.survey(region)
+		cache, err := client.Dial(r.Context(), client.Options{Addrs: []string{state.Nodes[want-1].Addr}})
+		r.must(err)
+		defer cache.Close()
+		if count, err := r.increment(cache, giveUpAfter); count != want || err != nil {
+			t.Fatalf("in %s, got %d, %v, and not %d", region, count, err, want)
+		}
+	}
+	r.refuses("either a region or --each-region", "home", "set", "count:")
+	r.run("home", "set", "count:", "--each-region")
+	r.refuses("home remove", "home", "set", "count:s", "us-east")
+	if list, _ := r.try("home", "list"); !strings.Contains(list, "each region, for itself") {
+		t.Errorf("the list is %q", list)
+	}
+	expect("us-east", 1)
+	expect("us-east", 2)
+	expect("us-west", 1)
+	r.serve("eu-west", 1, 3)
+	r.run("region", "add", "eu-west")
+	expect("eu-west", 1)
+	r.refuses("has keys", "home", "remove", "count:")
+	expect("eu-west", 2)
+	r.run("region", "retire", "eu-west")
+	expect("us-west", 2)
+	expect("us-east", 3)
+
+	r.run("home", "set", "rate:", "--each-region")
+	r.run("home", "remove", "rate:")
+	r.run("home", "set", "rate:", "us-west")
+}

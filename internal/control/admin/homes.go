@@ -33,6 +33,11 @@ func (a *Admin) ListHomes(ctx context.Context) error {
 	rules := slices.DeleteFunc(table.Homes.Rules(m), func(rule topology.Home) bool { return rule.Follows || !m.Scopes.Applies(rule) })
 	slices.SortStableFunc(rules, func(a, b topology.Home) int { return cmp.Compare(b.Prefix, a.Prefix) })
 	lines := tabwriter.NewWriter(a.Out, 0, 0, 2, ' ', 0)
+	for _, scope := range table.List {
+		if scope.Each {
+			fmt.Fprintf(lines, "%s\t%s\n", m.DescribeHome(topology.Home{Prefix: scope.Prefix}), where(m, scope))
+		}
+	}
 	for _, rule := range rules {
 		fmt.Fprintf(lines, "%s\t%s\n", m.DescribeHome(rule), m.HomeName(rule))
 	}
@@ -78,6 +83,17 @@ func (a *Admin) SetHome(ctx context.Context, prefix, name string) error {
 	return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.SetHome, Prefix: prefix, Region: r})
 }
 
+// DecideInEachRegion gives each region keys of its own that begin with prefix. It refuses if there are any such keys.
+func (a *Admin) DecideInEachRegion(ctx context.Context, prefix string) error {
+	if err := topology.CheckPrefix(prefix); err != nil {
+		return err
+	}
+	if err := a.changeScope(ctx, topology.Scope{Prefix: prefix, Each: true}); err != nil {
+		return err
+	}
+	return a.awaitKeys(ctx)
+}
+
 // FreeKeys lets every region write the keys that begin with prefix. They then take no decisions.
 func (a *Admin) FreeKeys(ctx context.Context, prefix string) error {
 	return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.FreeKeys, Prefix: prefix})
@@ -85,6 +101,15 @@ func (a *Admin) FreeKeys(ctx context.Context, prefix string) error {
 
 // RemoveHome leaves the keys that begin with prefix to the next shorter rule.
 func (a *Admin) RemoveHome(ctx context.Context, prefix string) error {
+	m, err := a.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	if change := m.Scopes.Current().Change; m.Scopes.Scope(prefix).Each || change.Each && change.Prefix == prefix {
+		if err := a.RemoveScope(ctx, prefix); err != nil {
+			return err
+		}
+	}
 	return a.changeHomeOf(ctx, topology.HomeChange{Do: topology.RemoveHome, Prefix: prefix})
 }
 

@@ -29,7 +29,7 @@ func (a *Admin) ListScopes(ctx context.Context) error {
 	}
 	lines := tabwriter.NewWriter(a.Out, 0, 0, 2, ' ', 0)
 	for _, scope := range table.List {
-		fmt.Fprintf(lines, "%s\t%s\n", scope.Prefix, where(m, scope.Regions))
+		fmt.Fprintf(lines, "%s\t%s\n", scope.Prefix, where(m, scope))
 	}
 	if err := lines.Flush(); err != nil {
 		return err
@@ -40,14 +40,16 @@ func (a *Admin) ListScopes(ctx context.Context) error {
 	return nil
 }
 
-func where(m *topology.Map, set topology.RegionSet) string {
+func where(m *topology.Map, scope topology.Scope) string {
 	switch {
-	case set == topology.Everywhere:
+	case scope.Each:
+		return "each region, for itself"
+	case scope.Regions == topology.Everywhere:
 		return "every region"
-	case m.Abandoned(set):
+	case m.Abandoned(scope.Regions):
 		return "no region that is left"
 	}
-	return m.Names(set)
+	return m.Names(scope.Regions)
 }
 
 // AddScope keeps the keys that begin with prefix in the named regions alone. It refuses
@@ -91,7 +93,7 @@ func (a *Admin) RemoveScope(ctx context.Context, prefix string) error {
 		return err
 	}
 	table := m.Scopes.Current()
-	if table.Regions(prefix) == topology.Everywhere && (!table.Changing() || table.Change.Prefix != prefix) {
+	if table.Scope(prefix) == (topology.Scope{Prefix: prefix}) && (!table.Changing() || table.Change.Prefix != prefix) {
 		a.say("there is no scope %q", prefix)
 		return nil
 	}
@@ -110,12 +112,11 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 		first = cmp.Or(first, m)
 		table := m.Scopes.Current()
 		step := control.Command{Do: control.DoProposeScope, Scope: change, Seen: table.Version, LeftFormat: topology.LeftLossFormat}
-		reached := where(m, table.Regions(change.Prefix)) == where(m, change.Regions)
+		reached := where(m, table.Scope(change.Prefix)) == where(m, change)
 		var refusal error
 		switch {
 		case reached && table.Change.Prefix != change.Prefix:
-			a.say("keys that begin with %q are kept in %s", change.Prefix, where(m, change.Regions))
-			a.sayMovedHomes(first, m, change.Prefix)
+			a.sayScope(first, m, change)
 			return true, nil
 		case reached, table.Change == change && !m.Open(change.Regions):
 			if may, err := a.mayWithdraw(ctx, m); !may {
@@ -139,6 +140,15 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 		}
 		return false, refusal
 	})
+}
+
+func (a *Admin) sayScope(before, m *topology.Map, scope topology.Scope) {
+	if scope.Each {
+		a.say("each region now writes and decides its own keys that begin with %q, and sends them nowhere: one name is a separate key in each, so a limit or a lock holds only within a region", scope.Prefix)
+		return
+	}
+	a.say("keys that begin with %q are kept in %s", scope.Prefix, where(m, scope))
+	a.sayMovedHomes(before, m, scope.Prefix)
 }
 
 // sayMovedHomes tells of the keys with a prefix that a change of its scope has given another home, or left halted.

@@ -26,6 +26,7 @@ type deciding struct {
 	ledgers    oracle.Ledgers
 	mixed      []*mixedKey
 	locks      []*lock
+	regional   *regional
 	// answered has appends with IDs that were answered, to be sent once more at the end.
 	answered []*errand
 	// eager says that the operator resumes decisions as soon as they halt, and does not wait for the end.
@@ -154,6 +155,8 @@ func (c *caller) act() {
 	}
 	switch ledger := w.IntN(len(w.ledgerKeys)); {
 	case c.locks && w.percent(70) && c.takeTurn():
+	case w.regional != nil && w.percent(30):
+		c.useOwnRegion()
 	case len(w.mixed) > 0 && w.percent(40) && c.useMixed(pick(w.dice, w.mixed...)):
 	case w.percent(60) && w.ledgers.Told(ledger) < maxLedgerBytes:
 		c.appendTo(ledger)

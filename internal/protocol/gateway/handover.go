@@ -62,7 +62,8 @@ func (g *Gateway) handsOver(op *Op) bool {
 	if !op.Plain || op.Kind != Decide && !op.deletes() || !g.hasOtherRegions() {
 		return false
 	}
-	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return g.env.Scopes.IsHomed(key, g.env.Map) })
+	table := g.env.Scopes
+	return slices.ContainsFunc(op.Keys, func(key []byte) bool { return table.IsHomed(key, g.env.Map) && !table.InEachRegion(key) })
 }
 
 func (g *Gateway) hasOtherRegions() bool {

@@ -119,7 +119,7 @@ func (n *core) scopesStatus() ScopesStatus {
 		}
 	}
 	for _, s := range n.replicas {
-		if !table.Founds(s.Regions()) || s.Regions() == table.Change.Regions {
+		if !table.Founds(s.Regions()) || s.Regions() == table.SetOf(&table.Change) {
 			status.Vacancy = max(status.Vacancy, s.Vacancy())
 		}
 		if s.Regions() == table.Regions(table.Change.Prefix) {

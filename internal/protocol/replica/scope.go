@@ -16,7 +16,7 @@ func (e *Env) HearScopes(table *topology.Scopes) bool {
 	if !table.Newer(e.Scopes) {
 		return false
 	}
-	e.Scopes = table
+	e.Scopes = table.In(e.Self.Region())
 	e.Promise(&wire.Scopes{Table: table})
 	e.SyncScopes()
 	return true

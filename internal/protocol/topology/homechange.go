@@ -39,6 +39,9 @@ type HomeChange struct {
 // ProposeHomes returns a table that proposes a change in the cluster m, or s itself if
 // the change has already been made or proposed.
 func (s *Scopes) ProposeHomes(change HomeChange, m *Map) (*Scopes, error) {
+	if err := s.checkHomeable(change.Prefix); err != nil {
+		return nil, err
+	}
 	base := s.LatestHomes()
 	homes := new(*base)
 	homes.Epoch, homes.List = base.Epoch+1, slices.Clone(base.List)

@@ -9,7 +9,7 @@ import (
 
 func TestKeysWithNoRuleAreHomedOnlyInOneRegion(t *testing.T) {
 	m := homely()
-	m.Scopes.List = append(m.Scopes.List, Scope{"one:", 1 << 2})
+	m.Scopes.List = append(m.Scopes.List, Scope{Prefix: "one:", Regions: 1 << 2})
 	for key, want := range map[string]string{"seat": "free", "eu:seat": "free", "one:seat": "c"} {
 		if got := m.HomeName(m.homeOf(key)); got != want {
 			t.Errorf("%q is %s, want %s", key, got, want)

@@ -14,7 +14,7 @@ func homely() *Map {
 	const eu = RegionSet(0b110)
 	return &Map{
 		Shards: 1, Regions: [stamp.MaxRegions]*Region{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-		Scopes: &Scopes{List: []Scope{{"eu:", eu}}, Sets: []RegionSet{eu}},
+		Scopes: &Scopes{List: []Scope{{Prefix: "eu:", Regions: eu}}, Sets: []RegionSet{eu}},
 	}
 }
 
@@ -108,7 +108,7 @@ func TestBadHomesAreRefused(t *testing.T) {
 	refused("cart", 9, "no region")
 	refused("cart\n", 1, "no control characters")
 	refused("cart:*", 1, `as in "cart:"`)
-	if _, err := m.Scopes.Propose(Scope{"us:*", 1}, m); err == nil {
+	if _, err := m.Scopes.Propose(Scope{Prefix: "us:*", Regions: 1}, m); err == nil {
 		t.Error("a scope was given to a pattern")
 	}
 	for i := range MaxHomes {
@@ -146,7 +146,7 @@ func TestAChangeOfScopeKeepsTheHomesThatItsRegionsAllow(t *testing.T) {
 	}
 	m.Scopes, _ = m.Scopes.ProposeHomes(HomeChange{Do: SetHome, Prefix: "us:c", Region: 1}, m) // it is interrupted
 	for _, set := range []RegionSet{0b110, Everywhere} {
-		m.rescope(t, Scope{"us:", set})
+		m.rescope(t, Scope{Prefix: "us:", Regions: set})
 		for key, want := range map[string]stamp.Region{"us:": 2, "us:a": 1, "us:b": 2, "us:c": 1, "uk": 2, "eu:": 1} {
 			if got := m.homeOf(key).Region; got != want {
 				t.Errorf("with the regions %03b, %q is decided in region %d, want %d", set, key, got, want)

@@ -16,6 +16,8 @@ import (
 type Scope struct {
 	Prefix  string    `json:"prefix"`
 	Regions RegionSet `json:"regions"`
+	// Each says that each region has keys of its own, in place of Regions; see eachregion.go.
+	Each bool `json:"each,omitempty"`
 }
 
 // Covers reports whether key has the prefix.
@@ -54,6 +56,9 @@ type Scopes struct {
 	// Homes says where keys are decided. NextHomes, if set, is proposed in its place.
 	Homes     Homes  `json:"homes,omitzero"`
 	NextHomes *Homes `json:"next_homes,omitempty"`
+
+	// own is the region of the node that uses the table, if that matters; see In.
+	own RegionSet
 }
 
 // ScopesVersion orders tables. Step rises with each change, and Term tells those of a Raft group
@@ -95,21 +100,24 @@ func (v ScopesVersion) After(old ScopesVersion) bool {
 func (s *Scopes) Of(key []byte) RegionSet {
 	for i := 0; s != nil && i < len(s.List); i++ {
 		if s.List[i].Covers(key) {
-			return s.List[i].Regions
+			return s.SetOf(&s.List[i])
 		}
 	}
 	return Everywhere
 }
 
-// Regions returns those of the scope that has just this prefix.
-func (s *Scopes) Regions(prefix string) RegionSet {
+// Scope returns the one that has just this prefix, or else one that is Everywhere.
+func (s *Scopes) Scope(prefix string) Scope {
 	for _, scope := range s.Current().List {
 		if scope.Prefix == prefix {
-			return scope.Regions
+			return scope
 		}
 	}
-	return Everywhere
+	return Scope{Prefix: prefix}
 }
+
+// Regions returns those of that scope.
+func (s *Scopes) Regions(prefix string) RegionSet { return s.SetOf(new(s.Scope(prefix))) }
 
 // LeavesOut reports whether a key is, or is about to be, kept from region r.
 func (s *Scopes) LeavesOut(r stamp.Region, key []byte) bool {
@@ -134,7 +142,7 @@ func (s *Scopes) Founds(set RegionSet) bool { return s != nil && slices.Contains
 func (s *Scopes) InUse() []RegionSet {
 	sets := []RegionSet{Everywhere}
 	for _, scope := range s.Current().List {
-		sets = append(sets, scope.Regions)
+		sets = append(sets, s.SetOf(&scope))
 	}
 	slices.Sort(sets)
 	return slices.Compact(sets)
@@ -163,14 +171,14 @@ func checkNewPrefix(prefix string) error {
 
 // Propose begins a change in the cluster m.
 func (s *Scopes) Propose(change Scope, m *Map) (*Scopes, error) {
-	if err := checkNewPrefix(change.Prefix); err != nil && s.Regions(change.Prefix) == Everywhere {
+	if err := checkNewPrefix(change.Prefix); err != nil && s.Scope(change.Prefix) == (Scope{Prefix: change.Prefix}) {
 		return nil, err
 	}
 	next := s.next()
 	overlap := slices.IndexFunc(next.List, func(o Scope) bool {
 		return strings.HasPrefix(o.Prefix, change.Prefix) || strings.HasPrefix(change.Prefix, o.Prefix)
 	})
-	newSet := change.Regions != Everywhere && !slices.Contains(next.Sets, change.Regions)
+	fresh := len(s.newSets(&change))
 	switch {
 	case s.Changing():
 		return nil, errors.New(m.DescribeChange())
@@ -180,29 +188,37 @@ func (s *Scopes) Propose(change Scope, m *Map) (*Scopes, error) {
 		return nil, fmt.Errorf("%q overlaps the scope %q", change.Prefix, next.List[overlap].Prefix)
 	case overlap < 0 && len(next.List) == MaxScopes:
 		return nil, fmt.Errorf("a cluster can have %d scopes", MaxScopes)
-	case newSet && (len(next.Sets) == MaxSets || (len(next.Sets)+2)*m.Shards > maxShardsAtOnce):
+	case fresh > 0 && (len(next.Sets) >= MaxSets || (len(next.Sets)+fresh+1)*m.Shards > maxShardsAtOnce):
 		return nil, fmt.Errorf("the scopes of this cluster can name %d different lists of regions in its life, and have", len(next.Sets))
-	case !m.Numbers(change.Regions):
+	case slices.ContainsFunc(change.sets(), func(set RegionSet) bool { return !m.Numbers(set) }):
 		return nil, fmt.Errorf("a cluster of %d shards cannot give these regions shards of their own", m.Shards)
 	}
 	next.Change = change
 	return next, nil
 }
 
+// newSets returns those that a scope needs, and that have no shards yet.
+func (s *Scopes) newSets(scope *Scope) []RegionSet {
+	return slices.DeleteFunc(scope.sets(), func(set RegionSet) bool { return slices.Contains(s.Current().Sets, set) })
+}
+
 // DescribeChange tells an operator how to end the change that is under way.
 func (m *Map) DescribeChange() string {
 	table := m.Scopes.Current()
-	command := func(set RegionSet) string {
-		if set == Everywhere {
-			return fmt.Sprintf("waypoint scope remove %q", table.Change.Prefix)
+	command := func(scope Scope) string {
+		switch {
+		case scope.Each:
+			return fmt.Sprintf("waypoint home set %q --each-region", scope.Prefix)
+		case scope.Regions == Everywhere:
+			return fmt.Sprintf("waypoint scope remove %q", scope.Prefix)
 		}
-		return fmt.Sprintf("waypoint scope add %q %s", table.Change.Prefix, m.Names(set))
+		return fmt.Sprintf("waypoint scope add %q %s", scope.Prefix, m.Names(scope.Regions))
 	}
 	text := fmt.Sprintf("the scope of %q is being changed", table.Change.Prefix)
 	if table.Fenced {
 		text += ", and its keys get TRYAGAIN"
 	}
-	return fmt.Sprintf("%s; if that was interrupted, finish it with `%s`, or undo it with `%s`", text, command(table.Change.Regions), command(table.Regions(table.Change.Prefix)))
+	return fmt.Sprintf("%s; if that was interrupted, finish it with `%s`, or undo it with `%s`", text, command(table.Change), command(table.Scope(table.Change.Prefix)))
 }
 
 // maxShardsAtOnce is how many shards one call can ask.
@@ -214,7 +230,7 @@ func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 	if s.MovingHomes() { // every replica has that proposal on its disk
 		return s.CommitHomes()
 	}
-	next, set := s.advanced(), s.Change.Regions
+	next, sets := s.advanced(), s.Change.sets()
 	decisions := left.Decisions
 	left.Decisions = Handover{}
 	left.Prefix, left.Gone = s.Change.Prefix, s.Abandons(m)
@@ -227,17 +243,16 @@ func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 	}
 	if !s.Fenced {
 		next.Fenced = true
-		if set != Everywhere && !slices.Contains(s.Sets, set) {
-			next.Sets, next.Founding = append(next.Sets, set), append(next.Founding, set)
-		}
+		fresh := s.newSets(&s.Change)
+		next.Sets, next.Founding = append(next.Sets, fresh...), append(next.Founding, fresh...)
 		return next
 	}
-	next.Homes = next.Homes.rescoped(s.Regions(s.Change.Prefix), s.Change, decisions, m)
+	next.Homes = s.homesAfter(decisions, m)
 	next.List = slices.DeleteFunc(next.List, func(o Scope) bool { return o.Prefix == s.Change.Prefix })
-	if set != Everywhere {
+	if len(sets) > 0 {
 		next.List = append(next.List, s.Change)
 	}
-	next.Founding = slices.DeleteFunc(next.Founding, func(o RegionSet) bool { return o == set })
+	next.Founding = slices.DeleteFunc(next.Founding, func(o RegionSet) bool { return slices.Contains(sets, o) })
 	next.Change, next.Fenced = Scope{}, false
 	return next
 }
@@ -259,7 +274,7 @@ func (s *Scopes) advanced() *Scopes {
 // next returns a copy that may be changed.
 func (s *Scopes) next() *Scopes {
 	next := s.Current()
-	next.Version.Step++
+	next.Version.Step, next.own = next.Version.Step+1, Everywhere
 	next.List, next.Sets, next.Founding = slices.Clone(next.List), slices.Clone(next.Sets), slices.Clone(next.Founding)
 	return &next
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -36,7 +37,11 @@ func (m *Scopes) walk(c *codec) {
 	hasNarrow := lossy
 	hasHomes, movesHomes := t.Homes.Epoch > 0 || len(t.Homes.List) > 0, t.NextHomes != nil
 	hasHalts := hasHomes || movesHomes
-	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes, &hasHalts)
+	hasEach := slices.ContainsFunc(t.List, func(s topology.Scope) bool { return s.Each })
+	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes, &hasHalts, &t.Change.Each, &hasEach)
+	for i := 0; hasEach && i < len(t.List); i++ {
+		c.flags(&t.List[i].Each)
+	}
 	if hasHomes {
 		c.homes(&t.Homes, hasHalts)
 		c.require(t.Homes.Epoch > 0 || len(t.Homes.List) > 0)
