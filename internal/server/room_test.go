@@ -40,7 +40,7 @@ var shortReplies = strings.Fields(`append auth cluster config dbsize decr decrby
 	persist pexpire pexpireat pexpiretime psetex pttl put quit readonly readwrite reset rpush rpushx sadd scard script select setex setnx
 	sismember slowlog smismember srem strlen time touch ttl type unlink unwatch watch zadd zcard zcount zincrby zmscore zrank zrem
 	zremrangebyrank zremrangebyscore zrevrank zscore wp.atomic wp.copied wp.del wp.fill wp.merge wp.pin wp.ready wp.region wp.retain wp.session
-	wp.set wp.stamp wp.sync wp.token wp.unordered wp.waits`)
+	wp.set wp.stamp wp.sync wp.token wp.unordered wp.waits wp.watch`)
 
 // listings reserve by what the node holds; see TestLargeRepliesOfKeysAndGetExWaitForRoom. EXEC is under MULTI.
 var listings = []string{"keys", "scan", "client", "exec"}
