@@ -60,8 +60,7 @@ func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
 	return b.exchange(ctx)
 }
 
-// writeLate makes the command a copy of an atomic write whose ID has lapsed. LATE has
-// servers take the values that have ended, since the others must still be written.
+// writeLate makes the command a copy of a write whose TTL has ended. LATE has servers leave a miss in place of such a value.
 func (c *call) writeLate(old *call) {
 	header, rest, _ := bytes.Cut(old.text[:old.idAt], []byte("\r\n"))
 	words, _ := resp.ParseInt(header[1:])

@@ -31,11 +31,10 @@ func (r *reply) copyFrom(o *reply) {
 // connections; the first outcome settles it.
 type call struct {
 	batch   *batch
-	name    string   // the command's, if it has a token
-	key     string   // the first
-	options [][]byte // those of a write that its delete must keep too
-	text    []byte   // the encoded command; constant once sent
-	idAt    int      // where in text the write ID starts; 0 if there is none
+	name    string // the command's, if it has a token
+	key     string // the first
+	text    []byte // the encoded command; constant once sent
+	idAt    int    // where in text the write ID starts; 0 if there is none
 	idEnd   int
 	id      writeID // the latest, which a retry may have put in place of that in text
 	mayLand bool    // whether some copy of a write was not refused outright

@@ -20,7 +20,7 @@ func judgeID(r request, skew time.Duration) string {
 		return ""
 	}
 	now, life := time.Now().Add(skew), time.Minute
-	if at := slices.Index(r.words, "PX"); at >= 0 {
+	if at := slices.Index(r.words, "PX"); at >= 0 && !slices.Contains(r.words, "LATE") {
 		millis, _ := strconv.Atoi(r.words[at+1])
 		life = min(life, time.Duration(millis)*time.Millisecond)
 	}
@@ -117,7 +117,7 @@ func TestWriteAfterASuspensionThatNoLocalClockShows(t *testing.T) {
 	}
 }
 
-func TestWriteWhoseTTLRunsOutDuringRetriesBecomesADelete(t *testing.T) {
+func TestWriteWhoseTTLRunsOutDuringRetriesIsSentAsLate(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		healed := time.Now().Add(2500 * time.Millisecond)
 		f.answerWith(func(r request) string {
@@ -128,14 +128,9 @@ func TestWriteWhoseTTLRunsOutDuringRetriesBecomesADelete(t *testing.T) {
 		})
 		must(t, c.Set(ctx, "hold", nil, time.Second))
 		same := func(a, b request) bool { return slices.Equal(a.words, b.words) }
-		sets, dels := slices.CompactFunc(f.received("WP.SET"), same), slices.CompactFunc(f.received("WP.DEL"), same)
-		if len(sets) != 1 || len(dels) != 1 {
-			t.Fatalf("it sent %v and %v, want one of each", sets, dels)
-		}
-		id := []byte(sets[0].words[len(sets[0].words)-1])
-		id[len(id)-1]++
-		if want := []string{"WP.DEL", "hold", "new", "ID", string(id)}; !slices.Equal(dels[0].words, want) {
-			t.Errorf("got %v, want %v", dels[0].words, want)
+		sets := slices.CompactFunc(f.received("WP.SET"), same)
+		if len(sets) != 2 || !slices.Equal(sets[1].words, append(sets[0].words, "LATE")) {
+			t.Errorf("it sent %v, want one write and then the same with LATE", sets)
 		}
 	})
 }

@@ -182,7 +182,7 @@ func TestCallsEndWhenNobodyAnswers(t *testing.T) {
 }
 
 func idTime(r request) time.Time {
-	digits, _, _ := strings.Cut(r.words[len(r.words)-1], "-")
+	digits, _, _ := strings.Cut(r.words[slices.Index(r.words, "ID")+1], "-")
 	micros, _ := strconv.ParseInt(digits, 10, 64)
 	return time.UnixMicro(micros)
 }

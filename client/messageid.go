@@ -179,6 +179,7 @@ type messageIDKey struct{}
 
 // identify gives a write its ID. That of a message is never replaced in a retry.
 func (c *Client) identify(ctx context.Context, cmd *call, ttl time.Duration) {
+	cmd.batch.awaitUnanswered(ctx)
 	if id, ok := ctx.Value(messageIDKey{}).(string); ok {
 		cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, "ID"), id)
 	} else {

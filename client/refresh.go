@@ -99,7 +99,9 @@ func (c *Client) newID(ctx context.Context, ttl time.Duration) writeID {
 		cancel()
 		now = time.Now()
 	}
-	return newWriteID(&c.clock, now, ttl)
+	id := newWriteID(&c.clock, now, ttl)
+	id.allow(ctx, id.time, c.opts.Timeout)
+	return id
 }
 
 // ask sends a command that any server can answer, trying each at most once.

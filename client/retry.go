@@ -87,17 +87,18 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	}
 	for _, old := range failed {
 		if lead, renew := renewals[old]; renew {
+			lease := old.id.lease
 			old.id = newWriteID(&c.clock, time.Now(), old.id.ttl)
-			old.id.time += stamp.Span(lead)
+			old.id.time, old.id.lease = old.id.time+stamp.Span(lead), lease
+		}
+		if old.idAt != 0 {
+			old.id.allow(ctx, c.clock.clusterTime(time.Now()), b.deadline-c.clock.now())
 		}
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.name, cmd.text, cmd.avoid = old.name, append(cmd.text, old.text...), old.from
 		switch {
-		case old.id.lapsed && old.name == "WP.ATOMIC":
-			cmd.writeLate(old)
 		case old.id.lapsed:
-			cmd.writeDel(old.key, b.token, old.options)
-			cmd.addID(old.id)
+			cmd.writeLate(old)
 		case old.idAt != 0:
 			cmd.text = old.appendCopy(cmd.text[:0])
 		case errors.Is(old.err, ErrTurnedAway):
@@ -158,6 +159,8 @@ func (b *batch) planRenewals(failed []*call) (map[*call]time.Duration, error) {
 			clock.follow(server, b.sentAt)
 		}
 		switch expired := cmd.id.expired(server); {
+		case !expired && cmd.id.isOverdue(server): // the ID is good, and its way may be that long
+			cmd.id.lease = min(2*cmd.id.lease, idLife)
 		case !cmd.mayLand && expired:
 			leads[cmd] = min(2*(clock.now()-b.sentAt), maxIDLead)
 		case !cmd.mayLand:
@@ -165,7 +168,7 @@ func (b *batch) planRenewals(failed []*call) (map[*call]time.Duration, error) {
 		case cmd.id.beyondHelp(server):
 			return nil, refusal
 		case expired:
-			cmd.id.lapse()
+			cmd.id.lapsed = true
 		}
 	}
 	return leads, nil

@@ -1,28 +1,36 @@
 package client
 
 import (
-	"strings"
+	"context"
+	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-// aboveToken is how far servers put a write's version above its token's time, if its ID is older.
-const aboveToken = 2
+// A write that got no answer may land until its deadline. The session's later writes, in any service, come after that.
 
-// passWrite moves the session's time to the version of a write that has failed, as a reply would have.
-// The write may yet land, and must then lose to the session's later writes, in any service.
+// passWrite tells the session of a write that has failed.
 func (b *batch) passWrite(err error) {
 	cmd := &b.calls[0] // a write is alone in its batch
 	if cmd.idAt == 0 || !cmd.mayLand || deniesWrite(err) {
 		return
 	}
-	own := b.client.markedCluster()
-	passed := token.Token{Cluster: own, Era: token.NoEra, Now: cmd.id.time}
-	for part := range strings.SplitSeq(b.token, ".") {
-		sent, err := token.Parse([]byte(part))
-		if err == nil && sent.Cluster != 0 && (!b.client.opts.SeveralClusters || sent.Cluster == own) {
-			passed.Merge(&token.Token{Cluster: sent.Cluster, Era: sent.Era, Now: sent.Now + aboveToken})
-		}
+	cluster := b.client.markedCluster()
+	all := token.UnansweredIn(b.token, cluster).Then(cmd.id.time + stamp.Span(cmd.id.lasts+commitsWithin))
+	_ = b.session.Merge(all.Text(cluster)) // a session with too many clusters is refused, so its write cannot land
+}
+
+// awaitUnanswered comes before a write. A server would hold that too. But a caller who gave up meanwhile
+// would leave a new write in doubt, and so one who always gives up soon would never get through.
+func (b *batch) awaitUnanswered(ctx context.Context) {
+	c := b.client
+	if !token.HasUnanswered(b.token) {
+		return
 	}
-	_ = b.session.Merge(passed.String()) // a session with too many clusters is refused, so its write cannot land
+	if wait := token.UnansweredIn(b.token, c.markedCluster()).Until - c.clock.clusterTime(time.Now()); wait > 0 {
+		ctxtime.Sleep(ctx, min(wait.Duration(), max(c.opts.Timeout, firstLease)+commitsWithin))
+		b.began = 0
+	}
 }

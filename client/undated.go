@@ -27,7 +27,7 @@ func (f *fallbackTimes) note(text string) {
 
 // leftTo returns a session's text without the fallback to which the reply to sent has given a time.
 func (f *fallbackTimes) leftTo(reply, sent, text string) string {
-	if f.last.Sub(f.first) > sameFallback || token.UndatedBypass(sent) == "" || strings.Contains(text+reply, ".") {
+	if f.last.Sub(f.first) > sameFallback || token.UndatedBypass(sent) == "" || strings.Count(text, ".") > strings.Count(text, ".db-") || strings.Contains(reply, ".") {
 		return text
 	}
 	own, ownErr := token.Parse([]byte(text))

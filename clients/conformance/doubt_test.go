@@ -86,7 +86,7 @@ func unseenSuspension(s *stage) {
 	for away, ttlMs := range map[time.Duration]int{time.Hour: 0, 30 * time.Second: 10_000} {
 		var first string
 		cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
-			text := strings.Join(words, " ")
+			text := strings.Join(withoutDeadline(words), " ")
 			switch {
 			case !slices.Contains(words, "ID"):
 				return pass()

@@ -8,6 +8,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,15 @@ func (s *stage) relayTo(server string, meddle func(words []string, pass func() [
 // relayWith is relayTo for a story that only holds commands up.
 func (s *stage) relayWith(server string, admit func(words []string) bool) []string {
 	return s.listen(&relay{server: server, admit: admit, meddle: passOn})
+}
+
+// withoutDeadline leaves out all in which the copies of one write may differ.
+func withoutDeadline(words []string) []string {
+	words = slices.Clone(words)
+	if at := slices.Index(words, "ID") + 1; at > 0 && strings.Count(words[at], "-") == 2 && !strings.Contains(words[at], "+") {
+		words[at] = words[at][:strings.LastIndexByte(words[at], '-')]
+	}
+	return words
 }
 
 func passOn(_ []string, pass func() []byte) []byte { return pass() }
@@ -119,7 +129,7 @@ func (r *relay) answer(conn net.Conn, words []string, pass func() []byte) []byte
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.carried != nil {
-		r.carried[carriage{conn, strings.Join(words, " ")}]++
+		r.carried[carriage{conn, strings.Join(withoutDeadline(words), " ")}]++
 	}
 	return r.meddle(words, pass)
 }

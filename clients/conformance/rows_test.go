@@ -175,14 +175,14 @@ func fallbackHidesNoSet(s *stage) {
 	s.token += "." + onlyRows
 	s.want("!TRYAGAIN", down, quote)
 
-	// No server sees this token, which has every part that a client must skip.
-	full := token.Token{Cluster: 1, Now: 1 << 40, Era: 1 << 14, Bypass: token.Bypass{Keys: 1, At: 5}, Restart: 9, Before: stamp.Vector{1, 0, 2}}
+	// No server sees this token, which is of the longest kind.
+	full := token.Token{Labelled: true, Cluster: 1, Now: 1 << 40, Era: 1 << 14, Bypass: token.Bypass{Keys: 1, At: 5}, Restart: 9, Before: stamp.Vector{1, 0, 2}}
 	for want, values := range map[string]bool{"480": false, "!BADTOKEN": true} {
 		refusals.Store(0)
 		full.Values = values
 		s.token = full.String()
 		s.want(want, s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
-			if words[0] != "WP.LOAD" {
+			if words[0] != "WP.LOAD" && words[0] != "WP.ROWS" {
 				return pass()
 			} else if values && refusals.Add(1) > 3 {
 				return []byte("-BADTOKEN as the story has it\r\n")

@@ -79,7 +79,7 @@ var stories = []struct {
 	{"a browser keeps its token through another site's POST", browserComesFromTheBank},
 	{"a forged cookie does no harm", forgedCookies},
 	{"a browser is not stuck after LOST", browserAfterLost},
-	{"a token's checksum is checked on arrival", damagedTokens},
+	{"a damaged token is refused", damagedTokens},
 	{"only entry points go without a token", entryPoints},
 	{"bad input gets its error", badInput},
 	{"a callee's write comes back however it answers", calleesWritesComeBack},
@@ -373,7 +373,7 @@ func refusals(s *stage) {
 			if words[0] != "WP.SET" {
 				return pass()
 			}
-			if first == nil {
+			if words = withoutDeadline(words); first == nil {
 				first = words
 			} else if !slices.Equal(words, first) {
 				s.Errorf("%v was sent again as %v", first, words)

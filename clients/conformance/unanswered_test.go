@@ -20,6 +20,8 @@ import (
 
 func init() {
 	addStory("a write beats the session's first call, which had no answer", unansweredFirstCall)
+	addStory("a decision that was given up cannot land after the session's next", decisionGivenUp)
+	addStory("a copy that comes past its deadline is sent again as the same write", copyPastItsDeadline)
 	addStory("a stream's fallback that has no time comes again with each read", undatedFallback)
 	addStory("a fallback that has no time gets its cookie again", fallbackInACookie)
 	addStory("a missing stamp voids no later one", voidedStamps)
@@ -42,6 +44,43 @@ func unansweredFirstCall(s *stage) {
 	s.want("ok ok acknowledged", s.skewed(-20*time.Second), s.set("k", "acknowledged"), step{Op: "sync"}, s.get("k"))
 	if era := testutil.Must(token.Parse([]byte(s.token))).Era; era != 0 {
 		s.Errorf("the session is of era %d", era)
+	}
+}
+
+// The network keeps the first increment until another service has made the second.
+func decisionGivenUp(s *stage) {
+	var kept atomic.Pointer[[]string]
+	keeping := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] != "WP.DO" {
+			return pass()
+		}
+		kept.Store(&words)
+		return resp.AppendError(nil, "UNSURE as the story has it")
+	})
+	_, got, passed := s.post("/run", []string{token.New}, s.encode(keeping, s.decide("incr n 1")))
+	if !strings.Contains(got, "UNSURE") {
+		s.Fatalf("the first increment gave %q", got)
+	}
+	s.token = passed
+	s.want("nil 10", s.east, s.get("n"), s.decide("incr n 10"))
+	if reply := resptest.Dial(s.T, s.east[0]).Do(*kept.Load()...); reply.Kind != resp.Error {
+		s.Errorf("the late copy got %s", resptest.Text(reply))
+	}
+	s.want("10", s.east, s.get("n"))
+}
+
+// The client's clock is so slow that its first copy is overdue.
+func copyPastItsDeadline(s *stage) {
+	var ids []string
+	slow := s.relayTo(s.skewed(-20 * time.Second)[0], func(words []string, pass func() []byte) []byte {
+		if at := slices.Index(words, "ID"); at >= 0 {
+			ids = append(ids, withoutDeadline(words)[at+1])
+		}
+		return pass()
+	})
+	s.want("1 1", slow, s.decide("incr n 1"), s.get("n"))
+	if len(ids) < 2 || len(slices.Compact(ids)) != 1 {
+		s.Errorf("its copies had the IDs %v", ids)
 	}
 }
 

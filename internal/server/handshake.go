@@ -179,7 +179,10 @@ func (c *conn) client(args [][]byte) error {
 	case is(sub, "SETINFO") && n == 2 && is(args[2], "LIB-NAME"):
 		c.introduce(string(args[3]))
 		return c.ok(nil)
-	case is(sub, "SETINFO") && n == 2, is(sub, "NO-EVICT") && n == 1, is(sub, "NO-TOUCH") && n == 1, is(sub, "CAPA") && n > 0:
+	case is(sub, "SETINFO") && n == 2, is(sub, "NO-EVICT") && n == 1, is(sub, "NO-TOUCH") && n == 1:
+		return c.ok(nil)
+	case is(sub, "CAPA") && n > 0:
+		c.tokens.Labels = c.tokens.Labels || slices.ContainsFunc(args[2:], func(name []byte) bool { return is(name, "LABELS") })
 		return c.ok(nil)
 	// Under OPTIN nothing is tracked until CLIENT CACHING, and that is refused.
 	case is(sub, "TRACKING") && (n == 1 && is(args[2], "OFF") || n == 2 && is(args[2], "ON") && is(args[3], "OPTIN")):

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"fmt"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -24,6 +26,8 @@ func (c *conn) wpToken(args [][]byte) error {
 	return nil
 }
 
+var errJoinsUnanswered = fmt.Errorf("%w a write of that session got no answer, and may still land", gateway.ErrTryAgain)
+
 // join changes nothing unless this region can serve the token. A pool shares the connection
 // among tasks, and one that is cut off from its past must not get the others refused.
 func (c *conn) join(given string) error {
@@ -46,6 +50,9 @@ func (c *conn) join(given string) error {
 		text += "." + c.session.String()
 	}
 	joined, err := c.tokenAfter(gateway.Get, anyKey, text, nil)
+	if err == nil && joined.Unanswered.Count != 0 {
+		return errJoinsUnanswered
+	}
 	if err == nil {
 		c.session, c.order.beats = joined, 0
 	}

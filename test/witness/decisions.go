@@ -88,6 +88,8 @@ func (s *shopper) step() {
 		s.browse(key, t)
 	case n < 78:
 		s.holdAmidWrites(sc.key(fmt.Sprint(shopRow, "berth", s.next(&s.calls))))
+	case n < 81:
+		s.holdAfterGivingUp(sc.key(fmt.Sprint(shopRow, "berth", s.next(&s.calls))))
 	case n < 93:
 		s.holdSeat(sc.key(fmt.Sprint(shopRow, "seat", int64(s.now()/seatLasts))))
 	default:

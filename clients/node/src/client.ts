@@ -1,13 +1,14 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { Fallbacks } from "./bypass.js";
-import { Decisions } from "./decisions.js";
+import { Decisions, type IdOptions, type WriteOptions } from "./decisions.js";
 import { deniesWrite } from "./doubt.js";
 import { WaypointError } from "./errors.js";
 import { fetchIn } from "./fetch.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type LoadOptions, type RevisedOptions, type Revision, revisionOption, type Source } from "./load.js";
 import { failIn, FEW_TOKENS, MAX_JOINED, Merger, type Patience } from "./merge.js";
-import { MESSAGE_HEADER, type MessageId } from "./message.js";
-import { type Home, MAX_CLUSTERS, openHomes } from "./outlet.js";
+import { MESSAGE_HEADER } from "./message.js";
+import { type Home, MAX_CLUSTERS, openHomes } from "./home.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Reply } from "./resp.js";
 import { enableAmbient, notAmbient } from "./scope.js";
@@ -18,12 +19,7 @@ import { traced, type Wait } from "./trace.js";
 import { type Warmed, Warmer, type WarmLoader, type WarmOptions } from "./warm.js";
 import { checkChanges, checkCommand, checkedTtl, checkKey, checkKeys, checkValue, expiry, withId } from "./words.js";
 
-export type { Options, Stats };
-
-export interface WriteOptions {
-  /** The key expires after this long; by default, never. */
-  ttlMs?: number;
-}
+export type { IdOptions, Options, Stats, WriteOptions };
 
 /** One key's part of an atomic write. A null value deletes the key. */
 export interface Change extends WriteOptions {
@@ -34,11 +30,6 @@ export interface Change extends WriteOptions {
 export interface RevisionOptions {
   /** The revision with which the database committed the change. No `getOrLoadRow` then caches a lower one. */
   revision?: Revision;
-}
-
-export interface IdOptions {
-  /** Makes the write the same in every delivery of a queue's message. */
-  id?: MessageId;
 }
 
 export interface RowOptions extends RevisedOptions {
@@ -326,13 +317,18 @@ export class Client extends Decisions {
     const patience = this.#merger.patience(quick);
     const earlier = written && session.unanswered.leavingFor(this.#shared);
     let [sent, id] = [[] as string[], write?.id?.text];
-    if (written && !earlier && this.#merger.isReady(session)) {
+    const waitMs = written ? this.#merger.unansweredMs(session) : 0;
+    if (written && !earlier && waitMs <= 0 && this.#merger.isReady(session)) {
       sent = session.tokens(); // it waits for no merge, so that even the caller's next statement finds it under way
     } else {
       const left = written ? session.unanswered.awaitsSync(this.#shared) : undefined;
       // A decision takes its place when it is decided, whatever its ID.
       const stampedId = written && !id && name !== "WP.DO" ? session.unanswered.hold(this.#shared) : undefined;
       try {
+        if (waitMs > 0) {
+          await sleep(waitMs);
+          patience.deadline += waitMs;
+        }
         sent = await this.#merger.beforeCall(session, patience);
         if (earlier) {
           await earlier;
@@ -347,11 +343,8 @@ export class Client extends Decisions {
     }
     const asSent = this.#merger.join(sent);
     const args = [...before, asSent, ...after];
-    // LATE has servers take an atomic write's values that have ended, since the others must still be written.
-    const lapsed: Write["lapsed"] = (latest) => (name === "WP.ATOMIC" ? [name, [...latest, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(own?.revision)]]);
     // A write with a message's ID is complete, and is sent again just as it is.
-    const own: (Write & RevisionOptions) | undefined =
-      write && !id ? { ...write, lapsed, prolonged: prolonged && ((extraMs) => [...before, asSent, ...prolonged(extraMs)]) } : undefined;
+    const own: Write | undefined = write && !id ? { ...write, prolonged: prolonged && ((extraMs) => [...before, asSent, ...prolonged(extraMs)]) } : undefined;
     const ended = own && session.unanswered.add(written!, { write: own, isDecision: name === "WP.DO", sent, home: this.#shared });
     let reply: unknown;
     try {

@@ -9,6 +9,13 @@ export const MAX_KEPT_ID_MS = ID_LIFE_MS - 1000;
 /** The most that an ID is dated ahead. Servers allow 250 ms. */
 const MAX_LEAD_MS = 100;
 
+/** How long a copy may take to be made, if its caller has that long. It is above all that a busy node lets a call queue. */
+const FIRST_LEASE_MS = 2000;
+/** Allows for the error of clocks. */
+const LEAST_LEASE_MS = 250;
+/** How long a write that was logged at its deadline may take to commit, with no fault. */
+const COMMITS_WITHIN_MS = 100;
+
 const wallLead = () => Date.now() - performance.now();
 
 /** The milliseconds of a reply to TIME. */
@@ -56,8 +63,11 @@ export class Clock {
 
 /** Makes all the copies of a write one write. */
 export class WriteId {
-  /** Whether the TTL ran out during retries, and this is the ID of the delete that stands in for the write. */
+  /** Whether the TTL ran out during retries. Copies then say LATE, and leave a miss. */
   lapsed = false;
+  /** How long after its time the latest copy may be made, and the most that the next is given. */
+  #lastsMs = 0;
+  #leaseMs = FIRST_LEASE_MS;
   readonly #random = randomUUID();
   readonly #time: number;
   readonly #made: { monotonic: number; wall: number };
@@ -69,9 +79,16 @@ export class WriteId {
     this.#made = { monotonic: performance.now() - age, wall: Date.now() - age };
   }
 
-  /** A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later. */
-  get text(): string {
-    return `${this.micros}-${this.#random.slice(0, 8)}${this.#random.slice(-7)}${Number(this.lapsed)}`;
+  /** Its text, with the deadline of a copy whose caller has so long left. */
+  forCopy(leftMs: number): string {
+    const lastsMs = this.clock.now - this.#time + Math.max(Math.min(leftMs, this.#leaseMs), LEAST_LEASE_MS);
+    this.#lastsMs = Math.floor(Math.min(Math.max(this.#lastsMs, lastsMs, LEAST_LEASE_MS), ID_LIFE_MS));
+    return `${this.micros}-${this.#random.slice(0, 8)}${this.#random.slice(-8)}-${this.#lastsMs}`;
+  }
+
+  /** The time in microseconds after which no copy can land. */
+  get landsBy(): number {
+    return this.micros + 1000 * (this.#lastsMs + COMMITS_WITHIN_MS);
   }
 
   /**
@@ -85,6 +102,10 @@ export class WriteId {
     const server = Number(/server time (\d+)$/.exec(message)?.[1] ?? 0) / 1000;
     if (server > 0) this.clock.follow(server, sent);
     const expired = this.#time + this.ttlMs <= server;
+    if (!expired && this.#time + this.#lastsMs < server && server < this.#time + ID_LIFE_MS) {
+      this.#leaseMs *= 2; // the ID is good, and its way may be that long
+      return () => this;
+    }
     const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
     const unseen = this.#time + age + MAX_DOUBT_MS < server;
     if (!mayLand && !(passed && expired && !unseen && !this.lapsed)) {

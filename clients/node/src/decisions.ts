@@ -1,7 +1,17 @@
-import type { IdOptions, WriteOptions } from "./client.js";
 import { WaypointError } from "./errors.js";
+import type { MessageId } from "./message.js";
 import type { Argument, Reply } from "./resp.js";
 import { checkedTtl, checkValue, expiry } from "./words.js";
+
+export interface WriteOptions {
+  /** The key expires after this long; by default, never. */
+  ttlMs?: number;
+}
+
+export interface IdOptions {
+  /** Makes the write the same in every delivery of a queue's message. */
+  id?: MessageId;
+}
 
 type Text = string | Buffer;
 type SetOptions = WriteOptions & IdOptions;

@@ -25,13 +25,13 @@ export interface Stats {
 /** A command that needs an ID. */
 export interface Write {
   ttlMs?: number;
-  /** The command that does what this one would have, once its TTL has run out. */
-  lapsed?: (args: Argument[]) => [name: string, args: Argument[]];
   /** Its arguments, with each TTL so much longer. */
   prolonged?: (extraMs: number) => Argument[];
   /** The time of its ID, once a copy has left or its session's time has passed it. */
   idMicros?: number;
-  /** Whether that has happened. Its first ID then has that time, since a later one could beat its session's next write. */
+  /** The time after which none of the copies that have left can land. */
+  landsBy?: number;
+  /** Whether its session's time has passed it. Its first ID then has that time, since a later one could beat its session's next write. */
   passed?: boolean;
   /** Whether its session has since written one of its keys, or ended its response. It then never takes a later ID. */
   overtaken?: boolean;
@@ -158,9 +158,10 @@ export class Delivery {
     const { write } = this.request;
     const id = (this.#id = write && this.#idOf(write));
     this.#nextId = () => id;
-    if (id) write!.idMicros = id.micros;
-    const [name, args] = (id?.lapsed && write?.lapsed?.(this.#args)) || [this.request.name, this.#args];
-    const words = [name, ...(id ? withId(name, args, id.text) : args)];
+    const { name } = this.request;
+    const words = [name, ...(id ? withId(name, this.#args, id.forCopy(this.#deadline - performance.now())) : this.#args)];
+    if (id?.lapsed) words.push("LATE");
+    if (id) [write!.idMicros, write!.landsBy] = [id.micros, id.landsBy];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
     if (this.#needsRation) {
       const ration = this.rations.after(this.#copies.size);

@@ -8,10 +8,10 @@ import { WaypointError } from "./errors.js";
 import { runCommand, type State, wrongType } from "./fakecommands.js";
 import { GROUP_PREFIX } from "./group.js";
 import { STANDBY_LAG_MS } from "./load.js";
-import { MAX_CLUSTERS, openHomes } from "./outlet.js";
+import { MAX_CLUSTERS, openHomes } from "./home.js";
 import type { Backend, Options } from "./region.js";
 import type { Argument, Reply } from "./resp.js";
-import { clusterOf, EVERYWHERE, isMark, NEW, seal, unseal } from "./token.js";
+import { clusterOf, EVERYWHERE, isMark, NEW } from "./token.js";
 
 /** Stands in for Lua. `call` runs a command on the script's key, which it omits. If that throws, the script's earlier writes stand. */
 export type Script = (call: (...command: Argument[]) => Reply, args: Argument[]) => Reply;
@@ -93,12 +93,12 @@ interface Write {
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
 class Model implements Backend {
   readonly stats = { retries: 0, failures: {} };
-  readonly #header = Buffer.concat([FAKE, randomBytes(8)]);
   readonly writes: Write[] = [];
   /** So many of the first writes are visible to all. */
   settled = 0;
   elapsed = 0;
-  readonly #name = this.#header.subarray(FAKE.length).toString("hex");
+  readonly #name = randomBytes(8).toString("hex");
+  readonly #header = FAKE + this.#name;
   readonly #mark = `${EVERYWHERE}-${this.#name}`;
   mark: string | undefined = this.#mark;
   /** All that its mark stands for. A cluster's stands for more, but only this is promised. */
@@ -121,8 +121,8 @@ class Model implements Backend {
   /** Other fakes' parts of the token come back. */
   async run(name: string, args: Argument[]): Promise<unknown> {
     if (name === "WP.PIN") return this.#pin(String(args[0]), String(args[1]));
-    const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !begins(body, this.#header));
-    const withOthers = (token: unknown) => [token, ...others.map(seal)].join(".");
+    const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !body.startsWith(this.#header));
+    const withOthers = (token: unknown) => [token, ...others].join(".");
     const reply = this.#answerOnce(name, args);
     return Array.isArray(reply) ? [withOthers(reply[0]), ...reply.slice(1)] : withOthers(reply);
   }
@@ -208,8 +208,8 @@ class Model implements Backend {
 
   #pin(text: string, header: string): string {
     const named = header.split(".").filter(isMark).map(clusterOf);
-    const news = bodiesOf(text).filter((body) => !header.includes(seal(body)));
-    if (news.some((body) => !named.includes(clusterOf(`${EVERYWHERE}-${body.subarray(FAKE.length).toString("hex")}`)))) {
+    const news = bodiesOf(text).filter((body) => !header.includes(body));
+    if (news.some((body) => !named.includes(clusterOf(`${EVERYWHERE}-${body.slice(FAKE.length)}`)))) {
       throw new WaypointError("ERR", "the stream's header cannot stand for this session: it has no mark of one of its clusters");
     }
     if (bypassedKeys(text.split(".")) & ~bypassedKeys(header.split("."))) {
@@ -375,12 +375,12 @@ class Model implements Backend {
   }
 
   #tokenOf(past: bigint): string {
-    return seal(Buffer.concat([this.#header, Buffer.from(past.toString(16), "latin1")]));
+    return this.#header + past.toString(16);
   }
 
   #pastOf(tokens: Argument | undefined): bigint {
-    const own = bodiesOf(tokens).filter((body) => begins(body, this.#header));
-    return own.reduce((past, body) => past | BigInt(`0x0${body.subarray(this.#header.length)}`), 0n);
+    const own = bodiesOf(tokens).filter((body) => body.startsWith(this.#header));
+    return own.reduce((past, body) => past | BigInt(`0x0${body.slice(this.#header.length)}`), 0n);
   }
 
   #value(place: number): Buffer | null {
@@ -407,18 +407,14 @@ const has = (past: bigint, place: number) => ((past >> BigInt(place)) & 1n) === 
 
 const EVERY_WRITE = -1n;
 
-/** Begins a token in a format that no release will use. The fake's name follows. */
-const FAKE = Buffer.of(0xff, 0, 0, 0);
+/** Begins a token. The fake's name and its past follow, in hex. */
+const FAKE = "rfake-";
 /** Where a command has its token, if not at the end. */
 const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.SYNC": 0, "WP.DEL": 1, "WP.DO": 1, "WP.READ": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
 
-const begins = (body: Buffer, start: Buffer) => body.subarray(0, start.length).equals(start);
-
-/** The bodies of the joined tokens that have a past. */
-function bodiesOf(tokens: Argument | undefined): Buffer[] {
-  const sealed = String(tokens).split(".").filter((token) => token !== NEW && !isMark(token) && !token.startsWith("db-"));
-  return sealed.map(unseal).map((body) => {
-    if (!body || !begins(body, FAKE)) throw new WaypointError("BADTOKEN", "the token is not from a fake");
-    return body;
-  });
+/** The joined tokens that have a past. */
+function bodiesOf(tokens: Argument | undefined): string[] {
+  const bodies = String(tokens).split(".").filter((token) => token !== NEW && !isMark(token) && !token.startsWith("db-") && !token.startsWith("w-"));
+  if (!bodies.every((body) => body.startsWith(FAKE) && /^[\da-f]{17,}$/.test(body.slice(FAKE.length)))) throw new WaypointError("BADTOKEN", "the token is not from a fake");
+  return bodies;
 }

@@ -1,7 +1,6 @@
-import type { Handle } from "./client.js";
 import { nameOf, SENDER_HEADER, sessionNamed } from "./outgoing.js";
 import { Outlet } from "./outlet.js";
-import { HEADER } from "./session.js";
+import { HEADER, type Session } from "./session.js";
 import { joined, NEW, withoutCopyMarks } from "./token.js";
 
 // The Fetch standard's rules for redirects.
@@ -9,6 +8,13 @@ const REDIRECTS = [301, 302, 303, 307, 308];
 const MAX_REDIRECTS = 20;
 const BODY_HEADERS = ["content-encoding", "content-language", "content-length", "content-location", "content-type"];
 const ORIGIN_HEADERS = ["authorization", "cookie", "host", "proxy-authorization"];
+
+/** What is needed of a handle. */
+interface Handle {
+  readonly session: Session;
+  compact(session: Session): Promise<void>;
+  compactAfterCall(session: Session, quick: boolean): Promise<void>;
+}
 
 /** `Handle.fetch`. It merges the token of the response, and of each redirect or retry before it. outgoing.ts follows its body. */
 export async function fetchIn(cache: Handle, input: string | URL | Request, init?: RequestInit): Promise<Response> {

@@ -4,7 +4,7 @@ import { delayUntil } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { forServer, hasValues, isOfCluster, joined, namesClusterOf } from "./token.js";
+import { forServer, hasValues, isOfCluster, joined, namesClusterOf, unansweredIn } from "./token.js";
 import { type Call, traced, type Wait } from "./trace.js";
 
 /** How many tokens a session may hold before they are merged. */
@@ -13,6 +13,9 @@ export const FEW_TOKENS = 8;
 const TOKENS_IN_A_HEADER = 64;
 /** How many go in one command. Servers take 1,024. */
 export const MAX_JOINED = 512;
+
+/** The longest that a write waits for an unanswered one, before a server is left to judge. */
+const MAX_UNANSWERED_MS = 5000;
 
 /** That of a whole call, with the merges before and after it. */
 export interface Patience {
@@ -45,6 +48,14 @@ export class Merger {
     return !this.#hasOwn(session.marks()) && session.tokens().length <= MAX_JOINED;
   }
 
+  /**
+   * How long a write must wait, since an earlier one that got no answer may still land. A server would hold it too. But a
+   * call that timed out meanwhile would leave a new write in doubt, and so would the next.
+   */
+  unansweredMs(session: Session): number {
+    return Math.min(unansweredIn(session.tokens(), this.region.cluster).until / 1000 - this.region.now, MAX_UNANSWERED_MS);
+  }
+
   /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */
   async beforeCall(session: Session, patience: Patience): Promise<string[]> {
     const marks = session.marks();
@@ -58,8 +69,7 @@ export class Merger {
 
   /** Whether the session's past may have a value that no database could give. A mark stands for writes of which nothing is known. */
   needsCache(session: Session): boolean {
-    const own = this.severalClusters ? this.region.cluster : undefined;
-    return this.#hasOwn(session.marks()) || session.tokens().some((token) => hasValues(token) && (own === undefined || isOfCluster(token, own)));
+    return this.#hasOwn(session.marks()) || session.tokens().some((token) => hasValues(token) && (!this.severalClusters || isOfCluster(token, this.region)));
   }
 
   /** Whether any of the marks is not just for other clusters. */

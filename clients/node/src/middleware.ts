@@ -11,7 +11,7 @@ import { nameOf, SENDER_HEADER, watchRequests } from "./outgoing.js";
 import { answerWithToken } from "./response.js";
 import { ambientEnabled, enter, type Scope } from "./scope.js";
 import { HEADER, Session } from "./session.js";
-import { COPY_MARK, EVERYWHERE, isWhole, withoutCopyMarks } from "./token.js";
+import { COPY_MARK, EVERYWHERE, isWellFormed, withoutCopyMarks } from "./token.js";
 import { switchWithToken } from "./upgrade.js";
 
 declare module "http" {
@@ -52,7 +52,7 @@ export interface Middleware {
 const PLAIN = "text/plain; charset=utf-8";
 
 /** A request has one session, however many layers of middleware it passes. */
-const scopes = new WeakMap<IncomingMessage, Scope>();
+const scopes = new WeakMap<IncomingMessage, Scope<Session>>();
 /** Requests that came without a token. Their header is this middleware's own, and counts for nothing in another layer. */
 const tokenless = new WeakSet<IncomingMessage>();
 
@@ -66,11 +66,11 @@ export function middleware({ cache, isEntryPoint, isWebhook, allowTokenless, coo
   watchRequests();
 
   /** Throws if the request is to be refused. */
-  function accept(request: IncomingMessage, response?: ServerResponse): Scope {
+  function accept(request: IncomingMessage, response?: ServerResponse): Scope<Session> {
     const scope = scopes.get(request) ?? { session: new Session(), ended: false };
     const { session } = scope;
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
-    if (token !== undefined && !isWhole(token)) throw new WaypointError("BADTOKEN", "the token is empty, damaged or cut short");
+    if (token !== undefined && !isWellFormed(token)) throw new WaypointError("BADTOKEN", "the token is empty or malformed");
     const entry = token === undefined && isEntryPoint?.(request);
     const fresh = token === undefined && (isWebhook?.(request) || (allowTokenless && !entry));
     if (fresh) session.merge(EVERYWHERE);

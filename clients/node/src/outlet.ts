@@ -1,22 +1,10 @@
 // A stream's header leaves before its sender has finished, so it has a mark that names the sender's region. The sender
 // pins its past there before it sends more. The receiver resolves the mark before each later cache call.
 import { hasCode, WaypointError } from "./errors.js";
+import { type Home, MAX_CLUSTERS, openHomes } from "./home.js";
 import { failIn } from "./merge.js";
-import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
-import { clusterOf, forServer, isOfCluster, isRegionMark, joined, namesClusterOf, SEPARATOR, undatedBypasses } from "./token.js";
-
-/** How many clusters a session may use. */
-export const MAX_CLUSTERS = 4;
-
-/** A client through which streams are pinned. */
-export interface Home {
-  readonly region: Backend;
-  readonly severalClusters: boolean;
-}
-
-/** Those of the process's open clients, the oldest first. */
-export const openHomes = new Set<Home>();
+import { clusterOf, forServer, isOfCluster, isRegionMark, joined, namesClusterOf, SEPARATOR } from "./token.js";
 
 /** The client that the session last used, or else the oldest. With several clusters, there is one for each. */
 function homesOf(session: Session): Home[] {
@@ -67,7 +55,7 @@ export class Outlet {
 
   /** Takes the header of the response, which may come while the request goes on. */
   hear(header: string): void {
-    this.#heard = [...header.split(SEPARATOR), ...undatedBypasses(header)];
+    this.#heard = header.split(SEPARATOR);
   }
 
   /**
@@ -104,8 +92,8 @@ export class Outlet {
     if (this.#homes.length === 0) throw lateCall("open a Waypoint client in this process");
     // A cluster in which the session has gained nothing is left out, so that its outage ends no stream.
     const gained = past.tokens.filter((token) => !this.#pinned.tokens.includes(token));
-    const isBehind = ({ region: { cluster, mark } }: Home) =>
-      cluster === undefined || !mark || gained.some((token) => isOfCluster(token, cluster)) || marks.some((lacking) => namesClusterOf(lacking, mark));
+    const isBehind = ({ region, region: { cluster, mark } }: Home) =>
+      cluster === undefined || !mark || gained.some((token) => isOfCluster(token, region)) || marks.some((lacking) => namesClusterOf(lacking, mark));
     const behind = this.#homes.filter(isBehind);
     // Any server will say why the header cannot stand for a gain in none of them.
     const pins = (behind.length > 0 ? behind : this.#homes.slice(0, 1)).map(({ region, severalClusters }) => region.run("WP.PIN", [forServer([joined(past.tokens, marks)], severalClusters), this.#header]));

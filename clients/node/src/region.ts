@@ -6,7 +6,7 @@ import { Rations } from "./ration.js";
 import { Route, Servers } from "./route.js";
 import { type Argument, type Credentials, Server } from "./server.js";
 import { LargeReads } from "./sizes.js";
-import { NEW } from "./token.js";
+import { type Issuer, NEW } from "./token.js";
 import type { Call, Wait } from "./trace.js";
 
 export type { Stats, Write };
@@ -38,14 +38,12 @@ export interface Options extends Credentials {
 }
 
 /** What a client sends its commands to: a region, or a fake. */
-export interface Backend {
+export interface Backend extends Issuer {
   readonly stats: Stats;
   /** Cluster time in milliseconds. */
   readonly now: number;
   /** The mark of its region, for streams' headers, once that is known and until it is closed. */
   readonly mark?: string | undefined;
-  /** The number by which tokens name its cluster, once that is known. A fake has none. */
-  readonly cluster?: number | undefined;
   /** When a call that begins now gives up, if ever. A `quick` call can turn to the database, and so soon does. */
   deadline?(quick: boolean): number;
   /** A command that is part of a call under way is given that call's deadline. */
@@ -74,12 +72,15 @@ export class Region implements Backend {
   #refresher: NodeJS.Timeout | undefined;
   #mark: string | undefined;
   #closed = false;
+  readonly #wantsSample: boolean;
+  sample: string | undefined;
 
   constructor(options: Options) {
     const { addrs, timeoutMs = 5000, fallbackAfterMs = QUICK_MS, trace } = options;
     if (addrs.length === 0) throw new WaypointError("INVALID", "addrs is empty; give at least one server as host:port");
     if (!(timeoutMs > 0)) throw new WaypointError("INVALID", `timeoutMs is ${timeoutMs}; it must be positive`);
     if (!(fallbackAfterMs > 0)) throw new WaypointError("INVALID", `fallbackAfterMs is ${fallbackAfterMs}; it must be positive`);
+    this.#wantsSample = options.severalClusters === true;
     this.#timeoutMs = timeoutMs;
     this.#quickMs = fallbackAfterMs;
     this.#servers = new Servers(addrs, (addr) => new Server(addr, options, trace !== undefined));
@@ -108,8 +109,8 @@ export class Region implements Backend {
     return this.#closed ? undefined : this.#mark;
   }
 
-  get cluster(): number | undefined {
-    return this.#mark === undefined ? undefined : parseInt(this.#mark.slice(5, 13), 16);
+  get cluster(): string | undefined {
+    return this.#mark?.slice(5, 13);
   }
 
   close(): void {
@@ -160,7 +161,9 @@ export class Region implements Backend {
 
   async #refresh(): Promise<void> {
     await this.#readTime();
-    const results = await Promise.allSettled([this.#readMap(), this.run("WP.PIN", [NEW], undefined, true, undefined, this.deadline())]);
+    const ask = (name: string) => this.run(name, [NEW], undefined, true, undefined, this.deadline());
+    const sampled = this.#wantsSample && ask("WP.MERGE").then((token) => (this.sample = String(token)));
+    const results = await Promise.allSettled([this.#readMap(), ask("WP.PIN"), sampled]);
     // A server that has no map or mark yet still takes any key.
     for (const result of results) if (result.status === "rejected" && !(result.reason instanceof WaypointError)) throw result.reason;
   }

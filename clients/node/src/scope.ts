@@ -2,10 +2,9 @@
 // queue runs a job in the context of the job before, and a pool calls back in that of whoever opened its connection.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { WaypointError } from "./errors.js";
-import type { Session } from "./session.js";
 
 /** One request, or one call of `run`. */
-export interface Scope {
+export interface Scope<Session extends object = object> {
   readonly session: Session;
   ended: boolean;
 }
@@ -27,7 +26,7 @@ export const notAmbient = () =>
 export const enter = <T>(scope: Scope, task: () => T): T => scopes.run(scope, task);
 
 /** The scope ends when the task returns, or when the promise that it returns settles. */
-export function runIn<T>(session: Session, task: () => T): T {
+export function runIn<T>(session: object, task: () => T): T {
   const scope = { session, ended: false };
   let result: T | undefined;
   try {
@@ -38,7 +37,7 @@ export function runIn<T>(session: Session, task: () => T): T {
   }
 }
 
-export function currentSession(): Session {
+export function currentSession(): object {
   if (!enabled) throw notAmbient();
   const scope = scopes.getStore();
   if (!scope) throw new WaypointError("NOSESSION", "there is no session here; use client.using(session), or call this inside session.run()");

@@ -38,7 +38,7 @@ export class Server {
     if (typeof name !== "string" || !/^[!-~]{1,1024}$/.test(name)) {
       throw new WaypointError("INVALID", `the name is ${JSON.stringify(name)}; use up to 1024 printable ASCII characters, and no space`);
     }
-    const greeting = [["WP.UNORDERED"], ["CLIENT", "SETNAME", name]];
+    const greeting = [["WP.UNORDERED"], ["CLIENT", "CAPA", "LABELS"], ["CLIENT", "SETNAME", name]];
     if (password) greeting.unshift(["AUTH", username || "default", password]);
     if (tellsWaits) greeting.push(["WP.WAITS"]);
     this.#endpoint = { addr, host, port: Number(port), tls, greeting, lookup: resolver(), health: this.health };

@@ -1,8 +1,8 @@
 import { WaypointError } from "./errors.js";
 import type { Field } from "./fields.js";
-import type { Home } from "./outlet.js";
+import type { Home } from "./home.js";
 import { currentSession, runIn } from "./scope.js";
-import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, NEW, SEPARATOR, undatedBypasses } from "./token.js";
+import { BROKEN, COPY_MARK, EVERYWHERE, hasTooManyMarks, isMark, isRegionMark, joined, MAX_MARKS, mayBeUndated, NEW, SEPARATOR } from "./token.js";
 import { Unanswered } from "./unanswered.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
@@ -64,7 +64,7 @@ export class Session {
 
   /** The session of the enclosing request or `run`. It needs a client with the option `ambient`. */
   static current(): Session {
-    return currentSession();
+    return currentSession() as Session;
   }
 
   /** Calls `task`. Until that returns, or its promise settles, clients with the option `ambient` use this session in it. */
@@ -107,7 +107,7 @@ export class Session {
       else if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
     }
     this.broken ||= parts.includes(BROKEN);
-    if (parts.some((part) => part.startsWith("d") && undatedBypasses(part).length > 0)) this.undatedArrivals++;
+    if (parts.some(mayBeUndated)) this.undatedArrivals++;
     return this;
   }
 
@@ -148,7 +148,7 @@ export class Session {
    */
   follow(header: string, isOpen: () => boolean, peer?: object): void {
     const marks = header.endsWith(COPY_MARK) ? [EVERYWHERE] : header.split(SEPARATOR).filter(isRegionMark);
-    if (marks.length > 0) this.#streams.push({ marks, bypasses: undatedBypasses(header), isOpen, peer });
+    if (marks.length > 0) this.#streams.push({ marks, bypasses: header.split(SEPARATOR).filter(mayBeUndated), isOpen, peer });
     if (peer) for (const mark of marks.filter(isRegionMark)) (this.#namers ??= new Map()).set(mark, peer);
   }
 

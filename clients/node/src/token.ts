@@ -1,4 +1,4 @@
-// What tokens of every format have in common: URL-safe base64 of a body, and of the low half of its XXH64.
+// A token's text is parts joined with dots. Only a server reads those that it has issued; see docs/reference/writing-a-client.md.
 
 export const NEW = "new";
 /** Joined to a response's token once servers have refused the session for good. */
@@ -27,90 +27,55 @@ export const withoutCopyMarks = (header: string): string => header.replace(/\.op
 export const joined = (tokens: readonly string[], marks: Iterable<string> = []): string => [tokens.join(".") || NEW, ...marks].join(".");
 
 /** The sign of a fallback to the database. */
-const BYPASS = /^db-(?!0{16})[\da-f]{16}$/;
-const HEADER_BYTES = 12;
-const SUM_BYTES = 4;
-const [RESTARTED, BYPASSED] = [0x02, 0x74];
-const [TIME_BYTES, AGE_BYTES] = [7, 6];
+export const isBypass = (part: string): boolean => /^db-(?!0{16})[\da-f]{16}$/.test(part);
 
-/** Whether each of the joined tokens is undamaged. Only a server can tell whether it is any good. */
-export function isWhole(text: string): boolean {
-  const parts = text.split(SEPARATOR);
-  return !hasTooManyMarks(parts) && parts.every((part) => part === NEW || part === BROKEN || BYPASS.test(part) || isMark(part) || unseal(part));
-}
+const UNANSWERED = /^w-(\d{1,17})-(\d{1,5})(?:-([\da-f]{8}))?$/;
+const MAX_UNANSWERED = 16_383;
 
-/**
- * Whether its session may have written or read a value that only the cache has. Servers then pad the varint of the
- * token's era with a zero byte.
- */
-export function hasValues(token: string): boolean {
-  if (!/^[Ad].{21}/.test(token)) return false;
-  return eraOf(Buffer.from(token, "base64url")).subarray(1).at(-1) === 0;
-}
+/** Stands for writes that may land until a time in microseconds. Their longest chain has `count` of them. */
+export const unansweredPart = (until: number, count: number, cluster: string | undefined): string =>
+  `w-${until}-${Math.min(count, MAX_UNANSWERED)}${cluster ? `-${cluster}` : ""}`;
 
-/** Whether a token may have a past in that cluster. One that this release cannot read may. */
-export const isOfCluster = (token: string, cluster: number): boolean => !/^[Ad].{21}/.test(token) || Buffer.from(token, "base64url").readUInt32LE(1) === cluster;
-
-const pastVarint = (bytes: Buffer, from: number) => bytes.findIndex((byte, i) => i >= from && byte < 0x80) + 1;
-
-/** A part for each of a text's fallbacks to the database that no server has given a time. */
-export function undatedBypasses(text: string): string[] {
-  return text.split(SEPARATOR).flatMap((part) => {
-    if (BYPASS.test(part)) return [part];
-    const body = part.startsWith("d") ? Buffer.from(part, "base64url") : undefined;
-    const ageAt = body ? pastVarint(body, HEADER_BYTES) : 0;
-    if (body?.[ageAt] !== 0 || !unseal(part)) return [];
-    const others = body.subarray(HEADER_BYTES, ageAt).reduceRight((sum, byte) => (sum << 7n) | BigInt(byte & 0x7f), 0n);
-    return [`db-${wrap(~others).toString(16).padStart(16, "0")}`];
-  });
-}
-
-/** The varint that follows the header, any bypass and any restart. */
-export function eraOf(bytes: Buffer): Buffer {
-  let at = bytes[0]! & BYPASSED ? pastVarint(bytes, pastVarint(bytes, HEADER_BYTES)) : HEADER_BYTES;
-  if (bytes[0]! & RESTARTED) {
-    const regions = (bytes[at + TIME_BYTES] ?? 0).toString(2).replaceAll("0", "").length;
-    at += TIME_BYTES + 1 + (regions && regions * AGE_BYTES + TIME_BYTES);
+/** Those of the parts that may stand for such writes of a cluster, and what they come to. */
+export function unansweredIn(tokens: readonly string[], cluster: string | undefined): { parts: string[]; until: number; count: number } {
+  const all = { parts: [] as string[], until: 0, count: 0 };
+  for (const token of tokens) {
+    const [part, until, count, named = cluster] = UNANSWERED.exec(token) ?? [];
+    if (!part || (cluster !== undefined && named !== cluster)) continue;
+    all.parts.push(part);
+    [all.until, all.count] = [Math.max(all.until, Number(until)), Math.max(all.count, Number(count))];
   }
-  return bytes.subarray(at, pastVarint(bytes, at));
+  return all;
 }
+
+/** Whether a part has the shape of those that servers issue. */
+const isIssued = (part: string): boolean => /^[\w-]{22,}$/.test(part) && !UNANSWERED.test(part);
+
+/** Whether each part has the shape of one. Only a server can tell whether it is undamaged, or any good. */
+export function isWellFormed(text: string): boolean {
+  const parts = text.split(SEPARATOR);
+  return !hasTooManyMarks(parts) && parts.every((part) => part === NEW || part === BROKEN || isBypass(part) || isMark(part) || UNANSWERED.test(part) || isIssued(part));
+}
+
+/** Whether its session may have written or read a value that only the cache has. Servers begin any other with "r". */
+export const hasValues = (part: string): boolean => isIssued(part) && !part.startsWith("r");
+
+/** What a client knows of its cluster: its name in marks, and any token that it has issued. */
+export interface Issuer {
+  readonly cluster?: string | undefined;
+  readonly sample?: string | undefined;
+}
+
+/** Whether a part may have a past in a cluster. All the tokens of one have the same third to sixth characters. */
+export function isOfCluster(part: string, { cluster, sample }: Issuer): boolean {
+  if (UNANSWERED.test(part)) return unansweredIn([part], cluster).parts.length > 0;
+  return sample === undefined || !isIssued(part) || part.slice(2, 6) === sample.slice(2, 6);
+}
+
+/** Whether a part may have a fallback to the database that no server has given a time. */
+export const mayBeUndated = (part: string): boolean => part.startsWith("d");
 
 /** Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return. */
 export function forServer(tokens: readonly string[], among = true): string {
   return (among || tokens.length === 0 ? [NEW, ...tokens] : tokens).join(".");
-}
-
-export function seal(body: Buffer): string {
-  const checksum = Buffer.alloc(8);
-  checksum.writeBigUInt64LE(xxh64(body));
-  return Buffer.concat([body, checksum.subarray(0, SUM_BYTES)]).toString("base64url");
-}
-
-export function unseal(token: string): Buffer | undefined {
-  const body = Buffer.from(token, "base64url").subarray(0, -SUM_BYTES);
-  return body.length >= HEADER_BYTES && seal(body) === token ? body : undefined;
-}
-
-// XXH64 with the seed zero. The libraries for it are compiled, which is much to ask for the checksum of 40 bytes.
-
-const [P1, P2, P3, P4, P5] = [0x9e3779b185ebca87n, 0xc2b2ae3d27d4eb4fn, 0x165667b19e3779f9n, 0x85ebca77c2b2ae63n, 0x27d4eb2f165667c5n];
-
-const wrap = (value: bigint) => BigInt.asUintN(64, value);
-const rotate = (value: bigint, bits: bigint) => wrap(value << bits) | (wrap(value) >> (64n - bits));
-const round = (lane: bigint, word: bigint) => wrap(rotate(lane + word * P2, 31n) * P1);
-const mix = (value: bigint, bits: bigint) => wrap(value) ^ (wrap(value) >> bits);
-
-function xxh64(data: Buffer): bigint {
-  let [state, at] = [P5, 0];
-  if (data.length >= 32) {
-    let lanes = [P1 + P2, P2, 0n, -P1];
-    for (; at + 32 <= data.length; at += 32) lanes = lanes.map((lane, i) => round(lane, data.readBigUInt64LE(at + 8 * i)));
-    state = [1n, 7n, 12n, 18n].reduce((sum, bits, i) => sum + rotate(lanes[i]!, bits), 0n);
-    for (const lane of lanes) state = (state ^ round(0n, lane)) * P1 + P4;
-  }
-  state += BigInt(data.length);
-  for (; at + 8 <= data.length; at += 8) state = rotate(state ^ round(0n, data.readBigUInt64LE(at)), 27n) * P1 + P4;
-  for (; at + 4 <= data.length; at += 4) state = rotate(state ^ (BigInt(data.readUInt32LE(at)) * P1), 23n) * P2 + P3;
-  for (const byte of data.subarray(at)) state = rotate(state ^ (BigInt(byte) * P5), 11n) * P1;
-  return mix(mix(mix(state, 33n) * P2, 29n) * P3, 32n);
 }

@@ -1,26 +1,20 @@
 // A write that has no answer may yet land, and must then lose to its session's later writes, in any service. So the
-// session's time moves to that write's version, as a reply would have moved it. The client joins a token that has that
-// time and no past.
+// client joins a part to the token, by which a server moves the session past that write, as a reply would have. For one
+// that has failed, the part has its deadline, and later writes wait for that.
 //
 // A write that has yet to leave has no version, since that lies above the token that its sync will bring. If the session's
 // token leaves first, the write is stamped then, as a message is, which fixes its version.
 import { randomBytes } from "node:crypto";
 import type { Write } from "./delivery.js";
-import type { Home } from "./outlet.js";
+import type { Home } from "./home.js";
 import type { Argument } from "./resp.js";
-import type { Session } from "./session.js";
-import { eraOf, seal, unseal } from "./token.js";
+import { forServer, unansweredIn, unansweredPart } from "./token.js";
 
-/** How far servers put a write's version above its token's time, if its ID is older. */
-const ABOVE_TOKEN = 2n;
-const FORMATS = [0x01, 0x02, 0x75, 0x76];
-const NO_PAST = Buffer.alloc(2);
-/** For a session that no server has answered. The first to see its token gives it an era. */
-const NO_ERA = Buffer.of(2);
-
-const timeOf = (body: Buffer) => body.readBigUInt64LE(4) >> 8n;
-
-const latest = (times: bigint[]) => times.reduce((a, b) => (a > b ? a : b));
+/** What is needed of a session. */
+interface Holder {
+  tokens(): string[];
+  advance(sent: readonly string[], reply: string): void;
+}
 
 const clusterOf = (home: Home | undefined) => (home?.severalClusters ? home.region.cluster : undefined);
 
@@ -39,13 +33,8 @@ interface Held {
   id?: string;
 }
 
-/** The ID of the first step of a message that was stamped at this time. */
-function stampedId(cluster: number, time: bigint): string {
-  const body = randomBytes(20);
-  body.writeUInt32LE(cluster);
-  body.writeBigUInt64LE(time, 4);
-  return `m${seal(body)}+0`;
-}
+/** The ID of a write that counts as made at the time of these tokens. */
+const stampedId = (home: Home, tokens: readonly string[]) => `at-${randomBytes(8).toString("hex")}.${forServer(tokens, home.severalClusters)}+0`;
 
 /** A session's writes that await an answer. A call cannot be cancelled, so its caller may have stopped waiting for any. */
 export class Unanswered {
@@ -56,17 +45,15 @@ export class Unanswered {
   readonly #underWay = new Map<Sent, (() => void)[]>();
   /** Those that have yet to leave, and have no stamp. */
   readonly #held = new Set<Held>();
-  /** The time of the token that it last made for each cluster and era. The next takes that one's place. */
-  readonly #passed = new Map<string, bigint>();
-  /** The tokens that `#passed` gives. */
+  /** The parts that it has made, and that no later one has replaced. */
   readonly #own = new Set<string>();
   /** How often those have come to stand for a write that may be made. While this stands still, no receiver needs them. */
   stakes = 0;
 
   /** `leaving`, for each cluster. */
-  readonly #leaving = new Map<number | undefined, Promise<unknown>>();
+  readonly #leaving = new Map<string | undefined, Promise<unknown>>();
 
-  constructor(private readonly session: Session) {}
+  constructor(private readonly session: Holder) {}
 
   /** Resolves once the writes that are waiting for a sync have left or failed. Only then do they have versions to pass. */
   get leaving(): Promise<unknown> | undefined {
@@ -107,7 +94,7 @@ export class Unanswered {
     entry.write.renewed = () => ((entry.write.passed = false), this.#ahead.add(entry));
     for (const key of keys) this.#byKey.set(key, (this.#byKey.get(key) ?? new Set<Sent>()).add(entry));
     return (outcome) => {
-      if (outcome === "in doubt" && entry.write.idMicros !== undefined) this.#pass(entry);
+      if (outcome === "in doubt" && entry.write.idMicros !== undefined) this.#pass(entry, entry.write.landsBy);
       if (outcome !== "unmade") this.stakes++;
       this.#underWay.delete(entry);
       for (const wake of waiters) wake();
@@ -140,7 +127,8 @@ export class Unanswered {
       if (cluster === undefined) continue;
       this.#held.delete(held);
       this.stakes++;
-      held.id = stampedId(cluster, this.#passTime(held.home, this.session.tokens(), Math.floor(1000 * now))!);
+      this.#passTime(cluster, this.session.tokens(), Math.floor(1000 * now));
+      held.id = stampedId(held.home, this.session.tokens());
     }
   }
 
@@ -162,37 +150,22 @@ export class Unanswered {
     }
   }
 
-  #pass(entry: Sent): void {
+  #pass(entry: Sent, until = 0): void {
     const { write, sent, home } = entry;
     if (write.idMicros === undefined && home.region.cluster === undefined) return;
     write.idMicros ??= Math.floor(1000 * home.region.now);
     write.passed = true;
     this.#ahead.delete(entry);
-    this.#passTime(home, sent, write.idMicros);
+    this.#passTime(home.region.cluster, sent, Math.max(until, write.idMicros));
   }
 
-  /** Moves the session past the version of a write with these tokens and an ID of this time, and returns its new time. */
-  #passTime({ region, severalClusters }: Home, sent: readonly string[], idMicros: number): bigint | undefined {
-    const isOwn = (body: Buffer) => !severalClusters || body.readUInt32LE(1) === region.cluster;
-    const bodies = sent.flatMap((token) => unseal(token) ?? []).filter((body) => FORMATS.includes(body[0]!) && isOwn(body));
-    const [first] = bodies;
-    const cluster = first?.readUInt32LE(1) ?? region.cluster;
-    if (cluster === undefined) return undefined;
-    const tokenAt = (time: bigint) => {
-      const header = Buffer.alloc(12, 1);
-      header.writeBigUInt64LE(time << 8n, 4);
-      header.writeUInt32LE(cluster, 1);
-      return seal(Buffer.concat([header, first ? eraOf(first) : NO_ERA, NO_PAST]));
-    };
-    const [kind, times] = [tokenAt(0n), bodies.map(timeOf)];
-    const last = this.#passed.get(kind) ?? 0n;
-    const time = latest([last, BigInt(idMicros), ...times.map((time) => time + ABOVE_TOKEN)]);
-    this.#passed.set(kind, time);
-    const [replaced, present, own] = [[last, ...times].map(tokenAt), new Set(this.session.tokens()), tokenAt(time)];
-    if ([...replaced, own].some((token) => present.has(token) && !this.#own.has(token))) this.stakes++; // another service's
-    this.#own.delete(tokenAt(last));
+  /** Moves the session past a write with these tokens, which counts as made by a time. */
+  #passTime(cluster: string | undefined, sent: readonly string[], micros: number): void {
+    const [before, present] = [unansweredIn(sent, cluster), unansweredIn(this.session.tokens(), cluster)];
+    const own = unansweredPart(Math.max(micros, before.until, present.until), Math.max(before.count + 1, present.count), cluster);
+    if (present.parts.some((part) => !this.#own.has(part))) this.stakes++; // another service's
+    for (const part of present.parts) this.#own.delete(part);
     this.#own.add(own);
-    this.session.advance(replaced, own);
-    return time;
+    this.session.advance(present.parts, own);
   }
 }

@@ -9,7 +9,9 @@ import type { Backend } from "../src/region.js";
 import { inSession } from "./serve.js";
 import { neverGiveUp, neverHedge } from "./timers.js";
 
-const idTime = (words: string[]) => parseInt(words.at(-1)!) / 1000;
+const idTime = (words: string[]) => parseInt(words[words.indexOf("ID") + 1]!) / 1000;
+/** The copies of one write differ only in their deadlines. */
+const withoutDeadline = (words: string[]) => words.map((word, i) => (words[i - 1] === "ID" ? word.replace(/-\d+$/, "") : word));
 const bulk = (word: string | number) => `$${String(word).length}\r\n${word}\r\n`;
 const stall = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
 
@@ -39,7 +41,7 @@ class Fake {
       socket.on("error", () => {}).on("data", (data) => {
         for (const command of String(data).split(/\*\d+\r\n/).slice(1)) {
           const words = command.split("\r\n").filter((_, i) => i % 2 === 1);
-          if (["WP.SET", "WP.DEL"].includes(words[0]!)) fake.sets.push(words);
+          if (["WP.SET", "WP.DEL"].includes(words[0]!)) fake.sets.push(withoutDeadline(words));
           socket.write(fake.script(words, socket) ?? fake.answer(words));
         }
       }),
@@ -57,7 +59,7 @@ class Fake {
     if (words[0] === "WP.LOAD") return `*3\r\n${bulk("token")}$-1\r\n${bulk("ticket")}`;
     if (words[0] === "WP.ROWS") return `*2\r\n${bulk("token")}$-1\r\n`;
     if (words[0] === "WP.PIN") return bulk("open-0123456789");
-    if (words[0] === "WP.DEL") return bulk("token");
+    if (words[0] === "WP.DEL" || words.at(-1) === "LATE") return bulk("token");
     if (words[0] !== "WP.SET") return "+OK\r\n";
     const lifeMs = words.includes("PX") ? Number(words.at(-3)) : 60_000;
     return idTime(words) + lifeMs <= this.now ? `-BADID too old; server time ${micros}\r\n` : bulk("token");
@@ -140,7 +142,7 @@ for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as con
   });
 }
 
-inSession("an ID is kept while a copy may land, and the write becomes a delete once its TTL has run out", async (t) => {
+inSession("an ID is kept while a copy may land, and the write says LATE once its TTL has run out", async (t) => {
   neverHedge(t);
   neverGiveUp(t);
   const fake = await Fake.start(t);
@@ -153,8 +155,8 @@ inSession("an ID is kept while a copy may land, and the write becomes a delete o
     return refusal;
   };
   await client.set("hold", "12A", { ttlMs: 250 });
-  assert.deepEqual(fake.sets.map((words) => words.at(-1) === fake.sets[0]!.at(-1)), [true, true, true, false]);
-  assert.deepEqual(fake.sets[3], ["WP.DEL", "hold", "new", "ID", fake.sets[0]!.at(-1)!.replace(/0$/, "1")]);
+  const first = fake.sets[0]!;
+  assert.deepEqual(fake.sets, [first, first, first, [...first, "LATE"]]);
 });
 
 inSession("a server that is cut off is left", async (t) => {

@@ -114,12 +114,14 @@ test("a WebSocket whose server sends no token is refused", async (t) => {
   await assert.rejects(once(socket, "open"), { code: "NOTOKEN" });
 });
 
+const ANOTHER_CLUSTERS = "AQEAAAAAAAAAAAAAAAAAAAAAAA";
+
 test("another cluster's outage ends only the streams of sessions that use it", async (t) => {
   const connect = () => Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east, severalClusters: true, timeoutMs: 60_000 });
   const [other, used] = [await connect(), await connect()];
   t.after(() => (other.close(), used.close()));
   const down = Reflect.get(other, "region") as Backend;
-  Object.defineProperties(down, { mark: { value: "open-0000000101" }, cluster: { value: 1 } });
+  Object.defineProperties(down, { mark: { value: "open-0000000101" }, cluster: { value: "00000001" }, sample: { value: ANOTHER_CLUSTERS } });
   t.mock.method(down, "run", () => Promise.reject(new WaypointError("UNAVAILABLE", "the cluster is down")));
   const cache = used.using(new Session());
   const outlet = new Outlet(cache.session);
@@ -134,7 +136,7 @@ test("a write waits for no write that awaits a sync in another cluster", async (
   const [other, used, healed] = [await connect(), await connect(), signal()];
   t.after(() => (other.close(), used.close()));
   const cut = Reflect.get(other, "region") as Backend;
-  Object.defineProperties(cut, { mark: { value: "open-0000000101" }, cluster: { value: 1 } });
+  Object.defineProperties(cut, { mark: { value: "open-0000000101" }, cluster: { value: "00000001" }, sample: { value: ANOTHER_CLUSTERS } });
   t.mock.method(cut, "run", () => healed.promise.then(() => Promise.reject(new WaypointError("UNAVAILABLE", "the cluster is cut"))));
   const session = Session.import("new.open-0000000102");
   const waiting = other.using(session).set("behind a cut", "v");
@@ -151,9 +153,9 @@ test("only a value in its own cluster ends a session's fallback", async (t) => {
   t.after(() => client.close());
   const cache = client.using(new Session());
   await cache.set("a value in one cluster", "v");
-  const own = Buffer.from(cache.session.export(), "base64url").readUInt32LE(1);
-  const needs = (cluster: number | undefined, several: boolean) => new Merger({ cluster } as Backend, several).needsCache(cache.session);
-  assert.deepEqual([needs(own, true), needs(undefined, true), needs(own + 1, false), needs(own + 1, true)], [true, true, true, false]);
+  const own = cache.session.export();
+  const needs = (sample: string | undefined, several: boolean) => new Merger({ sample } as Backend, several).needsCache(cache.session);
+  assert.deepEqual([needs(own, true), needs(undefined, true), needs(ANOTHER_CLUSTERS, false), needs(ANOTHER_CLUSTERS, true)], [true, true, true, false]);
 });
 
 // Reading a stream that ends with its connection gives a session that mark.

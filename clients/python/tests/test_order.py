@@ -48,8 +48,8 @@ def test_write_beats_an_unanswered_first_call_through_a_slower_clock(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def lose_reply(words: Any, write: Any, patience: Any) -> None:
+        dated.append(await first._commands.backend.now())
         await run(words, write, patience)
-        dated.append(write.id_micros / 1e6)
         raise TimeoutError
 
     key, dated = "unanswered first call", list[float]()
@@ -73,7 +73,7 @@ def test_write_that_no_server_can_have_leaves_the_token_alone(
     def refuse(delivery: Delivery, server: Any) -> None:
         if not delivery._request.write:
             return send(delivery, server)
-        delivery._request.write.id_micros = time.time_ns() // 1000
+        delivery._request.write.lands_by = time.time_ns() // 1000
         raise WaypointError("UNAVAILABLE", "connection refused")
 
     send = Delivery._send

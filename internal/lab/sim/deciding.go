@@ -158,6 +158,8 @@ func (c *caller) act() {
 	case w.regional != nil && w.percent(30):
 		c.useOwnRegion()
 	case len(w.mixed) > 0 && w.percent(40) && c.useMixed(pick(w.dice, w.mixed...)):
+	case w.setsDeadline(4) && w.ledgers.Told(ledger) < maxLedgerBytes:
+		c.giveUpAppend(ledger)
 	case w.percent(60) && w.ledgers.Told(ledger) < maxLedgerBytes:
 		c.appendTo(ledger)
 	default:
@@ -183,10 +185,14 @@ func (c *caller) identify(op *gateway.Op) {
 	if w.percent(w.oddIDs) {
 		op.ID.Time += pick(w.dice, -w.spread(ms, 300*ms), w.spread(ms, 300*ms))
 	}
+	if w.setsDeadline(15) {
+		op.Due = w.now + w.offset + w.spread(ms, 400*ms)
+	}
 	w.highest = max(w.highest, op.ID.Time)
 }
 
-func (c *caller) appendTo(ledger int) {
+// appendTo returns the append's number.
+func (c *caller) appendTo(ledger int) int {
 	w := c.w
 	number, tag := w.ledgers.Issue(ledger, c.lengths)
 	least, past := w.ledgers.Told(ledger), c.lengths
@@ -202,6 +208,7 @@ func (c *caller) appendTo(ledger int) {
 		c.lengths.Merge(past)
 		c.rest()
 	})
+	return number
 }
 
 func (c *caller) readLedger(ledger int, decided bool) {
@@ -254,6 +261,9 @@ func (c *caller) run(e *errand, then func(*gateway.Op)) {
 			c.rest()
 			return
 		}
+		if tries > 1 && e.op.Due != 0 {
+			e.op.Due = w.now + w.offset + w.spread(ms, 400*ms)
+		}
 		this := tries
 		again := func() {
 			if !over && tries == this {
@@ -289,7 +299,7 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 	w.ops++
 	number, op := w.ops, e.op
 	op.Keys, op.Value, op.Changes = slices.Clone(op.Keys), slices.Clone(op.Value), slices.Clone(op.Changes)
-	var began stamp.Time
+	var began, clock stamp.Time
 	op.Done = func(*gateway.Op) {
 		w.after(0, func() { // its journal has been written by then
 			clear(op.Value)
@@ -300,6 +310,7 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 			} else {
 				op.Results = append(op.Results, gateway.Result{})[:max(len(op.Results), 1)] // a stamp has none
 				w.logf("op%d got %q, token %s", number, op.Results[0].Value, w.describeToken(&op.Token))
+				w.judgeDue(e, &op, clock)
 				e.judge(&op)
 				if w.percent(1) {
 					w.hit(m)
@@ -315,6 +326,7 @@ func (w *world) sendErrand(e *errand, m *machine, delay stamp.Time, then func(*g
 		m.whenRunning(func() {
 			if began = w.now; final || !w.healed {
 				w.logf("op%d at %v: %s of %s, plain %t, id %d, token %s", number, m, e.what, op.Keys, op.Plain, max(op.ID.Time-epoch, 0), w.describeToken(&op.Token))
+				clock = m.clock()
 				m.submit(&op)
 			}
 		})

@@ -113,7 +113,9 @@ func (w *world) judgeDecisions() {
 	}
 	w.awaitSpread(w.now + convergeWithin)
 	for range min(len(w.answered), 3) {
-		w.finalErrand(pick(w.dice, w.machines...), pick(w.dice, w.answered...), 0)
+		m, e := pick(w.dice, w.machines...), pick(w.dice, w.answered...)
+		e.op.Due = 0
+		w.finalErrand(m, e, 0)
 	}
 	for ledger, key := range w.ledgerKeys {
 		value, least := w.finalDecision(key, "GET").Value().Text, w.ledgers.Told(ledger)

@@ -41,6 +41,9 @@ var (
 
 // Admit checks a token as Submit would, and begins its session if it is new.
 func (g *Gateway) Admit(t *token.Token) error {
+	if until := t.Unanswered.Until; until <= g.env.Now || g.isBeyondDeadlines(until) {
+		t.PassUnanswered()
+	}
 	switch lead := t.Now - g.env.Now; {
 	case t.Cluster != 0 && t.Cluster != g.env.Map.Cluster:
 		return errForeign

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -93,5 +94,5 @@ func (g *Gateway) givesUpAt(op *Op) stamp.Time {
 	if op.decides() {
 		op.runsUntil = max(op.runsUntil, op.deadline+min(queueStages*g.Queueing(), maxQueueing))
 	}
-	return g.env.Now + op.runsUntil - g.env.Mono
+	return min(g.env.Now+op.runsUntil-g.env.Mono, cmp.Or(op.Due, stamp.Never))
 }

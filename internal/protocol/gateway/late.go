@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // The client of a write without an ID may give up on it, and write its key again elsewhere. So a
@@ -122,7 +123,7 @@ func (g *Gateway) timeOf(d *dated) stamp.Time {
 	case d.yielding != nil:
 		return d.yielding.at
 	}
-	return max(g.pastOf(d)+aboveToken, min(d.top, g.ceiling(d))+1, g.dateOf(d.Op))
+	return max(g.pastOf(d)+token.AboveToken, min(d.top, g.ceiling(d))+1, g.dateOf(d.Op))
 }
 
 // datedByArrival reports whether a write is late, and loses to all that its client can have made since.

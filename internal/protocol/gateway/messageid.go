@@ -28,10 +28,6 @@ const (
 	_ uint64 = 1<<(mvcc.StepShift-1) - 4*mvcc.MaxFillStep
 )
 
-// aboveToken is how far an ordinary write's version lies above its token's time. The
-// microsecond in between is for the message that was sent with that token.
-const aboveToken = 2
-
 // SetStep gives a write the ID of a message's step.
 func (op *Op) SetStep(m token.MessageStamp, step int) {
 	op.ID, op.FixedVersion = stamp.Version{Time: m.Time, Rand: m.Name&^stepAndGap | uint64(step)<<mvcc.StepShift}, true

@@ -90,7 +90,7 @@ func (g *Gateway) outdated(op *Op, p *part) error {
 	switch {
 	case op.FixedVersion:
 		return errSuperseded
-	case op.lacksID() && p.out > 1:
+	case op.lacksID() && p.out > 1, g.isOverdue(op):
 		return errUnacked
 	case op.lacksID():
 		return errOvertaken

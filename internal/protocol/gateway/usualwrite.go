@@ -62,7 +62,7 @@ func (op *Op) PrefetchWrite() {
 // resetUsualWrite clears what one has besides a usual read's fields.
 func (op *Op) resetUsualWrite() {
 	op.Kind, op.Value, op.packed, op.compressible, op.TTL = Get, nil, nil, false, 0
-	op.ID, op.Place, op.version, op.sentWrite = stamp.Version{}, Place{}, stamp.Version{}, false
+	op.ID, op.Due, op.Place, op.version, op.sentWrite = stamp.Version{}, 0, Place{}, stamp.Version{}, false
 }
 
 // takesUsualWrites sums up the gateway: no group is out, and few calls wait.
@@ -70,10 +70,10 @@ func (g *Gateway) takesUsualWrites() bool {
 	return len(g.outages) == 0 && g.waiting < crowdInVain && g.inFlight < maxInFlight/2 && !g.env.Tuning.Has(nodeview.LongPath)
 }
 
-// isTimely reports whether a write's ID is good and has not been asked for again, and its TTL has yet to end.
+// isTimely reports whether a write's ID is good and has not been asked for again, and neither its deadline nor its TTL has passed.
 func (g *Gateway) isTimely(op *Op) bool {
 	_, resent := g.askedAgain(op.ID)
-	return !resent && g.checkAge("ID", op.ID.Time) == nil && (op.TTL == 0 || op.ID.Time+op.TTL > g.env.Now)
+	return !resent && !g.isOverdue(op) && g.checkAge("ID", op.ID.Time) == nil && (op.TTL == 0 || op.ID.Time+op.TTL > g.env.Now)
 }
 
 // beginUsualWrite reports whether it has sent the Op.
@@ -122,6 +122,7 @@ func (g *Gateway) beginUsualWrite(op *Op) bool {
 func (g *Gateway) describeUsual(op *Op) *wire.UsualWrite {
 	m, t := &g.usualWrites.message, &op.Token
 	m.ID, m.Deps, m.Era, m.Restart, m.Visited = op.partID(0), t.Past(), t.Era, t.Restart, t.Visited
+	m.Until = op.Due
 	m.Version, m.Key, m.Value, m.Expires, m.Deletes, m.Packed = op.version, op.Keys[0], nil, 0, op.Kind == Del, false
 	if m.Deletes {
 		return m

@@ -125,7 +125,7 @@ func (w *write) versionByID() stamp.Version {
 
 // versionAbove returns the Op's ID, raised above the time of the token that came with it.
 func (op *Op) versionAbove(sentNow stamp.Time) stamp.Version {
-	return stamp.Version{Time: max(op.ID.Time, sentNow+aboveToken), Rand: op.ID.Rand}
+	return stamp.Version{Time: max(op.ID.Time, sentNow+token.AboveToken), Rand: op.ID.Rand}
 }
 
 // fixVersion readies a write's first copy, or ends the Op and reports false. One without an ID gets its version now.
@@ -155,7 +155,7 @@ func (g *Gateway) fixVersion(w *write) bool {
 		return false
 	}
 	w.prepareToWrite()
-	w.request.Write.Resent = g.resentAt(w.Op)
+	w.request.Write.Resent, w.request.Write.Until = g.resentAt(w.Op), w.Due
 	if w.sentNow > version.Time {
 		w.request.Write.Above = w.sentNow // see awaitsClock
 	}

@@ -80,6 +80,9 @@ func (s *holdings) mayBeGivenUp(from topology.NodeID, wanted stamp.Time) bool {
 	return s.env.Now-wanted > givenUpAfter
 }
 
+// isOverdue reports whether the deadline of a write's copy has passed; see gateway/givenup.go.
+func (s *holdings) isOverdue(until stamp.Time) bool { return until != 0 && s.env.Now > until }
+
 func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, backdated bool) {
 	if backdated && s.current {
 		version, _ := s.backdated(from, req)

@@ -52,7 +52,7 @@ func (s *writes) isCalm() bool {
 // logUsual reports whether it has taken a write, of which nothing is special either.
 func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 	born := m.Version.Time
-	if s.env.Now-born > givenUpAfter || s.versions.tooOld(born) || born < m.Era || !s.env.Scopes.WritesAsUsual(m.Key, s.regions) {
+	if s.env.Now-born > givenUpAfter || s.isOverdue(m.Until) || s.versions.tooOld(born) || born < m.Era || !s.env.Scopes.WritesAsUsual(m.Key, s.regions) {
 		return false
 	}
 	if s.env.Scopes.HasHomes() && !s.decisions.takes(m.Key) {

@@ -27,10 +27,10 @@ const IDLead = 250 * stamp.Millisecond
 // strand no session, and names no retired region's lost writes.
 func (s *Summary) Admits(t *token.Token) bool {
 	env := s.Env
-	if !s.Open || t.Bypass.Keys != 0 || t.Now > env.Now+IDLead {
+	if !s.Open || t.Bypass.Keys != 0 || t.Unanswered.Count != 0 || t.Now > env.Now+IDLead {
 		return false
 	}
-	if t.Cluster == 0 && *t == (token.Token{}) {
+	if t.Cluster == 0 && *t == (token.Token{Labelled: t.Labelled}) {
 		t.Cluster, t.Era, t.Restart = env.Map.Cluster, env.Era, env.Restart
 	} else if t.Cluster != env.Map.Cluster || t.Era != env.Era || t.Restart != env.Restart || t.Previous != 0 || !s.within(t) {
 		return false

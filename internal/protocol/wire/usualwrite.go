@@ -14,6 +14,8 @@ type UsualWrite struct {
 	Deps         stamp.Vector
 	Era, Restart stamp.Time
 	Visited      uint8
+	// Until is as in a Request's Write.
+	Until stamp.Time
 	// The rest is as in a record.
 	Version         stamp.Version
 	Expires         stamp.Time
@@ -48,6 +50,7 @@ func (m *UsualWrite) walk(c *codec) {
 	c.version(&m.Version)
 	c.vector(&m.Deps)
 	c.time(&m.Expires)
+	c.time(&m.Until)
 	if form&formRecovered != 0 {
 		c.time(&m.Era)
 		c.time(&m.Restart)
@@ -75,7 +78,7 @@ func (m *UsualWrite) SpellOut(req *Request) {
 	*req = Request{}
 	req.ID, req.Verb, req.Keys = m.ID, Write, keys
 	req.Cut, req.Era, req.Restart, req.Visited = m.Deps, m.Era, m.Restart, m.Visited
-	req.Write.Record, req.Write.Homebound = m.Record(), true
+	req.Write.Record, req.Write.Until, req.Write.Homebound = m.Record(), m.Until, true
 }
 
 // Ack is the short form of the Reply to a write that has committed.

@@ -25,15 +25,17 @@ var ErrTooManyClusters = fmt.Errorf("the joined tokens are from more than %d clu
 type Set struct {
 	first  Token
 	others []Token
-	// bypass is that of the texts which name no cluster.
-	bypass   Bypass
-	remnants remnants
+	// bypass and unanswered are those of the texts which name no cluster.
+	bypass     Bypass
+	unanswered Unanswered
+	remnants   remnants
 }
 
 // Add merges t into the token of its cluster.
 func (s *Set) Add(t *Token) error {
 	if t.Cluster == 0 {
 		s.bypass.merge(t.Bypass)
+		s.unanswered.merge(t.Unanswered)
 		return nil
 	}
 	if s.first.Cluster == 0 || t.Cluster == s.first.Cluster {
@@ -63,7 +65,7 @@ func (s *Set) Append(dst []byte) []byte {
 }
 
 // shareBypass gives every token the keys that any has bypassed, since a client that
-// cannot reach its cluster cannot say which one they are of.
+// cannot reach its cluster cannot say which one they are of. So too for the unanswered writes of such a client.
 func (s *Set) shareBypass() {
 	keys := s.first.Bypass.Keys
 	for i := range s.others {
@@ -71,6 +73,7 @@ func (s *Set) shareBypass() {
 	}
 	give := func(t *Token) {
 		t.Bypass.merge(s.bypass)
+		t.Unanswered.merge(s.unanswered)
 		t.Bypass.merge(Bypass{Keys: keys &^ t.Bypass.Keys})
 	}
 	give(&s.first)
@@ -119,7 +122,7 @@ func parseSet(text []byte) (all Set, _ error) {
 
 func (s *Set) split(cluster uint32) (own Token, others []byte, err error) {
 	s.shareBypass()
-	own.Bypass.Keys = s.first.Bypass.Keys
+	own.Bypass.Keys, own.Unanswered = s.first.Bypass.Keys, s.unanswered
 	all := append([]Token{s.first}, s.others...)
 	if at := slices.IndexFunc(all, func(t Token) bool { return t.Cluster == cluster }); at >= 0 {
 		own = all[at]

@@ -86,8 +86,8 @@ func (header Marked) predatesBypass(t Token) bool {
 
 func (header Marked) has(t *Token) bool {
 	past := t.Past()
-	return t.Now == 0 || slices.ContainsFunc(header.tokens, func(h Token) bool {
+	return t.Now == 0 && t.Unanswered.Count == 0 || slices.ContainsFunc(header.tokens, func(h Token) bool {
 		had := h.Past()
-		return h.Cluster == t.Cluster && h.Now >= t.Now && had.Covers(&past)
+		return h.Cluster == t.Cluster && h.Now >= t.Now && h.Unanswered.Until >= t.Unanswered.Until && had.Covers(&past)
 	})
 }

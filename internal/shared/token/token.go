@@ -18,8 +18,8 @@ const MaxRecent = 5
 // MixedEras is an Era that no cluster is ever in.
 const MixedEras stamp.Time = 1
 
-// NoEra is the Era of a token that a client has made for a session that no server has answered. It has
-// only a time, so like a new session it takes the Era of whatever it meets first.
+// NoEra is the Era of a session that no server has answered, whose client has given up a write. It has
+// no past, so like a new session it takes the Era of whatever it meets first.
 const NoEra stamp.Time = 2
 
 // Token summarises a causal past. The zero Token is a new session.
@@ -38,12 +38,15 @@ type Token struct {
 	// Values says that the session may have written or read a value that only the cache has, and
 	// not just rows of a database. The database then cannot answer in the cache's place.
 	Values bool
+	// Labelled asks for a text that shows whether it has Values; see label.go.
+	Labelled bool
 	// Restart names the latest start of a group from its disks alone that the token has
 	// heard of. Before has the times that it had until then, and Previous the restart
 	// that it named; see Cross.
 	Restart, Previous stamp.Time
 	Before            stamp.Vector
 	Bypass            Bypass
+	Unanswered        Unanswered
 
 	// recent lists the session's latest writes that Cut does not cover yet,
 	// oldest first. It lets a session read other keys right after a write
@@ -94,7 +97,8 @@ func (t *Token) Merge(o *Token) {
 		t.Era = MixedEras
 	}
 	t.Visited |= o.Visited
-	t.Values = t.Values || o.Values
+	t.Values, t.Labelled = t.Values || o.Values, t.Labelled || o.Labelled
+	t.Unanswered.merge(o.Unanswered)
 	t.Bypass.merge(o.Bypass)
 	t.mergeBefore(o)
 	t.Saw(&o.Cut, o.Now)

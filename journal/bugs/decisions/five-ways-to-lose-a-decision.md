@@ -1,9 +1,9 @@
 # Five ways to lose a decision
 
 - About: a decision that was given up, two deletes, a forgotten `EXPIRE`, and a message above a set
-- State: three fixed, one in part; one cannot be
+- State: four fixed, one of them for calls with deadlines; one cannot be
 - Commit: 72c602ee
-- Test: `TestADecisionThatWasGivenUpAtOnceLeavesALaterOne`, `TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain`, `TestADecisionThatWasGivenUpAndLandsAtOnceLeavesALaterOne`
+- Test: `TestADecisionThatWasGivenUpAtOnceLeavesALaterOne`, `TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain`, `TestDeadlinesKeepADecisionThatWasGivenUpFromALaterOne`
 
 These were known issues, which independent models and the simulator had found. Each had a story that was expected to fail. Four of those now pass.
 
@@ -19,7 +19,7 @@ These were known issues, which independent models and the simulator had found. E
 
 **Test.** `TestADecisionThatWasGivenUpAtOnceLeavesALaterOne`. `TestDecisionsThatAreAllLateAlikeAreNotAskedForAgain` is unchanged.
 
-**What is left.** One that lands within 100 ms. It has the same bytes as the call of another client that still waits, and on a busy key nearly every call is overtaken by a little. Each resend would be overtaken too, so a node that asked for all of those would never decide a far caller's. A client could wait out the 100 ms before its next call; that was not built. `TestADecisionThatWasGivenUpAndLandsAtOnceLeavesALaterOne` is expected to fail.
+**What is left.** One that lands within 100 ms. It has the same bytes as the call of another client that still waits, and on a busy key nearly every call is overtaken by a little. Each resend would be overtaken too, so a node that asked for all of those would never decide a far caller's. [Deadlines](../../decisions/clients/every-copy-of-a-write-has-a-deadline.md) have since ended that for the calls that have one.
 
 ## A delete that led the clock by under 4 ms
 

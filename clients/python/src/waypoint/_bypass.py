@@ -1,23 +1,22 @@
 """A session that has the database's word on a key, which the cache lacks, must not get an older row from the cache.
 
 That word may be a row that the cache did not take, or an absence that it did not. So the token gains a part, "db-" and
-16 hex digits, with a bit for each such key. A server takes that into the token, which then begins with "d" too, and
-answers WP.LOAD of those keys with a miss until it has a newer row.
+16 hex digits, with a bit for each such key. A server takes that into the token, and answers read-through calls for
+those keys with a miss until it has a newer row.
 """
 
 import hashlib
 import logging
 import math
-import re
 import threading
 import time
 
 from ._group import GROUP_PREFIX
 from ._locks import locked
+from ._token import BYPASS
 from .errors import WaypointError
 from .session import Session
 
-_PART = re.compile(r"db-([\da-f]{16})")
 _WARN_EVERY = 10.0  # an outage makes a fallback of every read
 
 
@@ -53,7 +52,7 @@ class Fallbacks:
 def bypassed_keys(tokens: list[str]) -> int:
     """The bits of those parts that no server has yet taken in."""
     keys = 0
-    for found in filter(None, map(_PART.fullmatch, tokens)):
+    for found in filter(None, map(BYPASS.fullmatch, tokens)):
         keys |= int(found[1], 16)
     return keys
 
@@ -63,7 +62,7 @@ def mark(key: bytes) -> None:
         return
     session = Session.current()
     session._bypasses += 1
-    parts = list(filter(_PART.fullmatch, session._branches()))
+    parts = list(filter(BYPASS.fullmatch, session._branches()))
     keys = bypassed_keys(parts) | 1 << hashlib.sha256(key).digest()[0] % 64
     session._advance(parts, f"db-{keys:016x}")
 

@@ -11,6 +11,9 @@ MAX_DOUBT = 0.05
 _REFRESH, _TRUSTED = 10.0, 600.0
 ID_LIFE = 60.0  # how long after its time servers take an ID
 _MAX_LEAD = 0.1  # the most that an ID is dated ahead; servers allow 250 ms
+_FIRST_LEASE = 2.0  # how long a copy may take to be made; it is above all that a busy node lets a call queue
+_LEAST_LEASE = 0.25  # allows for the error of clocks
+_COMMITS_WITHIN = 0.1  # how long a write that was logged at its deadline may take to commit, with no fault
 
 
 def _wall_lead() -> float:
@@ -61,25 +64,32 @@ class WriteId:
     def __init__(self, clock: Clock, ttl: float) -> None:
         self._clock, self._ttl = clock, ttl
         self.lapsed = False
-        """Whether the TTL ran out during retries, and this is the ID of the delete that stands in for the write."""
+        """Whether the TTL ran out during retries. Copies then say LATE, and leave a miss."""
+        self._lease = _FIRST_LEASE
         self._lead: float | None = 0  # how far ahead to date a new ID, if the next copy needs one
 
     def _renew(self, lead: float) -> None:
         self._lead = None
         self._time = self._clock.now() + lead
-        self._random = secrets.randbits(63) << 1
+        self._random = secrets.randbits(64)
+        self._lasts = _LEAST_LEASE  # how long after its time the latest copy may be made
         self._made = (time.monotonic(), time.time())
 
-    def for_next_copy(self) -> str:
-        """A new ID is made only now, since a pause before the retry would come out of its TTL."""
+    def for_next_copy(self, left: float) -> str:
+        """Its text, with the deadline of a copy whose caller has so long left.
+
+        A new ID is made only now, since a pause before the retry would come out of its TTL.
+        """
         if self._lead is not None:
             self._renew(self._lead)
-        # A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later.
-        return f"{self.micros}-{self._random | self.lapsed:016x}"
+        lasts = self._clock.now() - self._time + max(min(left, self._lease), _LEAST_LEASE)
+        self._lasts = min(max(self._lasts, lasts), ID_LIFE)
+        return f"{int(self._time * 1e6)}-{self._random:016x}-{int(self._lasts * 1000)}"
 
     @property
-    def micros(self) -> int:
-        return int(self._time * 1e6)
+    def lands_by(self) -> int:
+        """The time in microseconds after which no copy can land."""
+        return int((self._time + self._lasts + _COMMITS_WITHIN) * 1e6)
 
     def refused(self, message: str, sent: float, may_land: bool) -> bool:
         """Takes the BADID that answered a copy sent at `sent`, and returns whether the write can go on.
@@ -93,6 +103,9 @@ class WriteId:
         if told:
             self._clock.follow(server, sent)
         expired = self._time + self._ttl <= server
+        if not expired and self._time + self._lasts < server < self._time + ID_LIFE:
+            self._lease *= 2  # the ID is good, and its way may be that long
+            return True
         if not may_land:
             # Without a lead, a TTL shorter than the way to the server would run out every time.
             self._lead = min(2 * (time.monotonic() - sent), _MAX_LEAD) if expired else 0

@@ -19,7 +19,7 @@ from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
-from ._unanswered import cluster_in, pass_write
+from ._unanswered import await_unanswered, pass_write
 from ._warm import Keys, Progress, Warmed, Warmer, WarmLoader
 from ._words import (
     MAX_KEYS,
@@ -86,7 +86,7 @@ class Commands:
         session, patience = Session.current(), self._merger.patience(quick=False)
         sent = await self._merger.before_call(session, patience)
         token = self._merger.join(sent)
-        write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", stored[1], token, *options])
+        write = Write(millis / 1000 if millis else math.inf)
         words = [*stored, token, *px_option(millis), *options]
         await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
@@ -108,8 +108,7 @@ class Commands:
             patience = self._merger.patience(quick=False)
             sent = await self._merger.before_call(session, patience)
             words = ["WP.ATOMIC", self._merger.join(sent), *ops]
-            # LATE has servers take the values that have ended, since the others must still be written.
-            write = Write(shortest / 1000, lapsed=[*words, "LATE"])
+            write = Write(shortest / 1000)
             await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
     async def do(
@@ -260,6 +259,8 @@ class Commands:
     ) -> list[bytes | None]:
         """Moves the session past the reply, and returns what follows its token."""
         session._last_client = self
+        if words[0] in WRITES and (waited := await await_unanswered(sent, self.backend)):
+            patience = patience._replace(deadline=patience.deadline + waited)
         try:
             if words[0] in WRITES and (session._doubts or not write):  # with no `write`, it has a message's ID
                 reply = await _undecided.write(
@@ -271,15 +272,13 @@ class Commands:
             else:
                 reply = await self.run(words, write, patience)
             token, *values = reply if isinstance(reply, list) else [reply]
-            self._merger.last_token = token = token.decode()
-            session._advance(sent, token)
+            session._advance(sent, token.decode())
         except BaseException as error:  # a cancellation too
             if isinstance(error, WaypointError):
                 session._note_failure(error)
             unmade = isinstance(error, WaypointError) and (error._unsent or denies_write(error))
-            if write and write.id_micros and not unmade:
-                cluster = cluster_in(self._merger.last_token, self.backend.mark())
-                pass_write(session, sent, write.id_micros, cluster, self.backend.several_clusters)
+            if write and write.lands_by and not unmade:
+                pass_write(session, sent, write.lands_by, self.backend.mark())
             raise
         await self._merger.after_call(session, patience)
         return values

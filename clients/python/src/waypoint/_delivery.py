@@ -28,10 +28,8 @@ class Write:
     """Marks a command that needs an ID."""
 
     ttl: float = math.inf
-    lapsed: Sequence[Word] = ()
-    """The command that does what this one would have, once its TTL has run out."""
-    id_micros: int = 0
-    """The time of its ID, once a copy is about to leave."""
+    lands_by: int = 0
+    """The time in microseconds after which no copy can land, once one is about to leave."""
 
 
 @dataclass(frozen=True)
@@ -115,8 +113,9 @@ class Delivery:
     def _send(self, server: Server) -> None:
         words, write, first = self._request.words, self._request.write, not self._size
         if write and self._id:
-            words = with_id(write.lapsed if self._id.lapsed else words, self._id.for_next_copy())
-            write.id_micros = self._id.micros
+            words = with_id(words, self._id.for_next_copy(self._deadline - time.monotonic()))
+            words = [*words, "LATE"] if self._id.lapsed else words
+            write.lands_by = self._id.lands_by
         copy = command(words, self._slow.usual(words) if first else 0)
         [attempt] = server.pool_for(words[0]).send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._size = len(copy.data)

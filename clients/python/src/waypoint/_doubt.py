@@ -4,6 +4,9 @@ A refusal speaks only for the copy that it answers, so an error says that no wri
 refused.
 """
 
+from collections.abc import Sequence
+
+from ._io import Word
 from .errors import WaypointError
 
 WRITES = frozenset({"WP.SET", "WP.DEL", "WP.ATOMIC", "WP.DO"})
@@ -26,3 +29,23 @@ def did_nothing(error: WaypointError) -> bool:
 def in_doubt(denial: WaypointError) -> WaypointError:
     detail = f"one copy of the write may have taken effect, and another was refused: {denial}"
     return WaypointError("BUSY" if denial.turned_away else "TRYAGAIN", detail)
+
+
+class Doubts(dict[str, str]):
+    """The decisions with a message's ID that got no answer; see _undecided.py.
+
+    It has the stamp that each was sent with, a colon and the digest of its values, by a name for its key and step.
+    """
+
+    def __init__(self) -> None:
+        self.own: set[str] = set()
+        """Those that were sent in this run of a task, and not only in an earlier one."""
+        self.written: dict[str, Sequence[Word]] = {}
+        """For each key with doubts of an earlier run, once this run may have undone something, its last decision.
+
+        That is empty unless it may have removed the key.
+        """
+        self.removers: dict[str, Sequence[Word]] = {}
+        """For each such doubt, the decision of this run that has removed its key."""
+        self.follows_a_retry = False
+        """Then a removal may find nothing because that retry has made it already."""

@@ -48,7 +48,7 @@ def all_open() -> list[Commands]:
 async def of(session: Session, run: Runner, given: Commands | None = None) -> list[Commands]:
     """The given client, the session's last, or else the oldest. If that has several clusters, also one of each."""
     clients = all_open()
-    first = given or (session._last_client if session._last_client in clients else next(iter(clients), None))
+    first = given or next((each for each in clients if each is session._last_client), next(iter(clients), None))
     if not first or not first.backend.several_clusters:
         return [first] if first else []
     by_cluster = {cluster_of(await mark_of(first, run) or ""): first}

@@ -7,13 +7,13 @@ from fnmatch import fnmatchcase
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from . import _homes, _scope
+from . import _homes
 from ._commands import Commands
 from ._cookie import MAX_HEADER_CHARS, Browser
 from ._stream import Outlet, renewer
-from ._token import ALL, BROKEN, is_whole
+from ._token import ALL, BROKEN, is_well_formed
 from .errors import WaypointError
-from .session import HEADER, Session, token_in
+from .session import HEADER, Session, current_or_none, token_in
 
 WITHHELD = "withheld: forward requests through waypoint.requests or waypoint.httpx"
 """The token that an application sees in its request's headers.
@@ -67,7 +67,7 @@ class Admission:
 
 def is_inner_layer(token: str | None, tokenless: Tokenless) -> bool:
     """Whether middleware further out has this request, and answers for it. It may still fail with NOTOKEN."""
-    outer = _scope.current()
+    outer = current_or_none()
     if token != WITHHELD or outer is None or outer not in _sent_with:
         return False
     _admit(outer, _sent_with[outer], tokenless)
@@ -90,8 +90,8 @@ class Exchange:
         self._may_be_browser = token is None and tokenless is Tokenless.BEGINS
         if token is not None:
             self.session.merge(token)
-            if not is_whole(token):
-                raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is damaged or cut short")
+            if not is_well_formed(token):
+                raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is malformed")
         _sent_with[self.session] = self._token = token
         self.renew = renewer(self.session, token)
         """Must follow each read of the request's body."""

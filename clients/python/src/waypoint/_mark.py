@@ -10,6 +10,8 @@ _RETRY = 1.0
 class OwnMark:
     def __init__(self) -> None:
         self.text: str | None = None
+        self.sample: str | None = None
+        """Any token of its cluster."""
         self._due = -math.inf
 
     @property

@@ -14,8 +14,7 @@ from weakref import WeakKeyDictionary
 
 from ._locks import holding, locked
 from ._region import Backend
-from ._token import NEW, has_values, names_cluster_of
-from ._unanswered import cluster_in
+from ._token import NEW, has_values, is_of_cluster, names_cluster_of
 from .errors import WaypointError
 from .session import Past, Session, join
 
@@ -49,8 +48,6 @@ class Merger:
         self._backend, self._run_traced = backend, run_traced
         self._turns: WeakKeyDictionary[Session, _Turns] = WeakKeyDictionary()
         self._lock = threading.RLock()
-        self.last_token = NEW
-        """That of the last reply, which names the client's cluster."""
 
     def join(self, tokens: list[str]) -> str:
         return join(tokens, self._backend.several_clusters)
@@ -69,14 +66,13 @@ class Merger:
         """Whether it has any that are not just for other clusters."""
         if not session._marks or not self._backend.several_clusters:
             return bool(session._marks)
-        return any(names_cluster_of(mark, self.last_token) for mark in session._past().marks)
+        return any(names_cluster_of(mark, self._backend.mark()) for mark in session._past().marks)
 
     def needs_cache(self, session: Session) -> bool:
         """Whether its past may have a value that no database could give. A mark stands for writes that are unknown."""
-        parts = (part for token in session._branches() for part in token.split("."))
-        own = cluster_in(self.last_token, self._backend.mark()) if self._backend.several_clusters else b""
+        several, mark, sample = self._backend.several_clusters, self._backend.mark, self._backend.sample
         return self.has_marks(session) or any(
-            own in (b"", cluster_in(part, None)) for part in parts if has_values(part)
+            has_values(part) and (not several or is_of_cluster(part, mark(), sample())) for part in session._branches()
         )
 
     async def before_call(self, session: Session, patience: Patience) -> list[str]:

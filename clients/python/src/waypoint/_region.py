@@ -58,6 +58,9 @@ class Backend(Protocol):
     def mark(self) -> str | None:
         """That of the client's own region, if it has ever answered."""
 
+    def sample(self) -> str | None:
+        """A token of its cluster, if it has a mark and allows several clusters."""
+
     def mark_is_due(self) -> bool: ...
 
     async def read_mark(self) -> None:
@@ -154,6 +157,9 @@ class Region:
     def mark(self) -> str | None:
         return self._mark.text
 
+    def sample(self) -> str | None:
+        return self._mark.sample
+
     def mark_is_due(self) -> bool:
         return self._mark.is_due()
 
@@ -165,6 +171,8 @@ class Region:
         self._mark.asking()
         try:
             reply, _ = await self._run(Request(["WP.PIN", NEW], deadline, quick=quick))
+            if self.several_clusters:
+                self._mark.sample = (await self._run(Request(["WP.MERGE", NEW], deadline, quick=quick)))[0].decode()
             self._mark.told(reply.decode())
         except WaypointError:
             self._mark.failed()
@@ -177,9 +185,11 @@ class Region:
             await self._read_map(request.deadline)
         if request.write and self._clock.due():
             await self._read_time(request.deadline)
-        if request.write and not self._mark.text and self._mark.is_due():  # it names the cluster; see _unanswered.py
+        has_token = str(request.words[0]).startswith("WP.")
+        names_cluster = request.write or (self.several_clusters and has_token and request.words[1:] != [NEW])
+        if names_cluster and not self._mark.text and self._mark.is_due():  # see _unanswered.py and _merge.py
             await self._read_mark((time.monotonic() + request.deadline) / 2, quick=True)
-        if not str(request.words[0]).startswith("WP."):
+        if not has_token:
             return await self._read_plainly(request, wait)
         detour = self._detours.of(request.words)
         route = Route(self._servers, may_travel=True, start=detour.server if detour else None)

@@ -11,12 +11,9 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import lru_cache
 from types import CodeType, FrameType
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from .errors import WaypointError
-
-if TYPE_CHECKING:
-    from .session import Session
 
 _GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 _BEGINNINGS = frozenset({"__enter__", "__aenter__"})
@@ -28,9 +25,15 @@ _OPENING = frozenset({"BEFORE_WITH", "BEFORE_ASYNC_WITH", "LOAD_SPECIAL"})
 _CALLING = frozenset({"CALL", "GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE"})
 
 
+class Owner(Protocol):
+    """A session."""
+
+    _scopes: set["Scope"]
+
+
 @dataclass(eq=False, slots=True)
 class Scope:
-    session: "Session | None"
+    session: Owner | None
     outer: "Scope | None"
     guard: object = None
     """Has it left at the end of its `with` statement, if nothing else does."""
@@ -39,7 +42,7 @@ class Scope:
 _top: ContextVar[Scope | None] = ContextVar("waypoint.session", default=None)
 
 
-def current() -> "Session | None":
+def current() -> Owner | None:
     """A session has ended once its last `with` has. A task that outlives it may be working for someone else by now."""
     scope = _top.get()
     return scope.session if scope and scope.session and scope.session._scopes else None
@@ -105,7 +108,7 @@ def _module_of(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__"))
 
 
-def prepare(session: "Session | None") -> Scope:
+def prepare(session: Owner | None) -> Scope:
     """None hides the session that was current."""
     return Scope(session, _top.get())
 
@@ -117,7 +120,7 @@ def enter(scope: Scope) -> None:
     _top.set(scope)
 
 
-def find(session: "Session | None") -> Scope | None:
+def find(session: Owner | None) -> Scope | None:
     """That of the session's last `enter`."""
     scope = _top.get()
     while scope and scope.session is not session:

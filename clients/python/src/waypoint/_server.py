@@ -45,7 +45,8 @@ class Server:
         parts = re.fullmatch(r"\[?([^/]+?)\]?:(\d{1,5})", addr)
         if not parts or int(parts[2]) > 65535:
             raise WaypointError("INVALID", f"the address {addr!r} is not host:port")
-        greeting: list[list[Word]] = [["WP.UNORDERED"], ["CLIENT", "SETNAME", _name_of(credentials.name)]]
+        greeting: list[list[Word]] = [["WP.UNORDERED"], ["CLIENT", "CAPA", "LABELS"]]
+        greeting.append(["CLIENT", "SETNAME", _name_of(credentials.name)])
         if credentials.password is not None:
             greeting.insert(0, ["AUTH", credentials.username or "default", credentials.password])
         if tells_waits:

@@ -19,9 +19,9 @@ from ._token import (
     SEPARATOR,
     cluster_of,
     is_mark_for_all,
+    is_of_cluster,
     is_region_mark,
-    names_cluster_of,
-    undated_bypasses,
+    may_be_undated,
 )
 from .errors import WaypointError
 from .session import Session
@@ -50,7 +50,7 @@ class Outlet:
 
     def hear(self, header: str) -> Callable[[], None] | None:
         """Merges the header of a peer that streams too, and need not be told what it has told us. See `renewer`."""
-        self._heard = [*SEPARATOR.split(header), *undated_bypasses(header)]
+        self._heard = SEPARATOR.split(header)
         self._from_peer(partial(self._session._relay, header))
         renew = renewer(self._session, header)
         return partial(self._from_peer, renew) if renew else None
@@ -93,7 +93,7 @@ class Outlet:
         behind = [
             home
             for home, own in self._homes.items()
-            if any(names_cluster_of(own, token) for token in tokens)
+            if any(is_of_cluster(token, own, home.backend.sample()) for token in tokens)
             or any(is_mark_for_all(mark) or cluster_of(mark) == cluster_of(own) for mark in marks)
         ]
         return behind or [*self._homes][:1]  # any server will say why the header cannot stand for the gain
@@ -106,7 +106,8 @@ def renewer(session: Session, header: str | None) -> Callable[[], None] | None:
         marks = ALL
     if not marks:
         return None
-    bypasses = undated_bypasses(header or "")  # each stands for the later fallbacks of its keys too
+    # Each stands for the later fallbacks of its keys too.
+    bypasses = list(filter(may_be_undated, SEPARATOR.split(header or "")))
     session._advance((), ".".join([NEW, *bypasses]))  # a stream that relays this one must begin with them
     return partial(session.merge, ".".join([marks, *bypasses]))
 

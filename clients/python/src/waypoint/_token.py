@@ -1,8 +1,11 @@
-"""What tokens of every format have in common: URL-safe base64 of a body, and of the low half of its XXH64."""
+"""A token's text is parts joined with dots. Only a server reads those that it has issued.
 
-import base64
+docs/reference/writing-a-client.md lists the others.
+"""
+
 import re
-import struct
+from collections.abc import Iterable
+from typing import NamedTuple
 
 NEW = "new"
 BROKEN = "broken"
@@ -16,54 +19,65 @@ MAX_MARKS = 64
 
 SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas
 
-_FALLBACK = r"db-(?!0{16})[0-9a-f]{16}"
-_UNSEALED = re.compile(rf"{NEW}|{BROKEN}|{_FALLBACK}|{ALL}(-[A-Za-z0-9_-]{{10,43}})?")
-_SEALED = re.compile(r"[A-Za-z0-9_-]{22,}")
-_HEADER_BYTES, _SUM_BYTES = 12, 4
-_RESTARTED, _BYPASSED = 0x02, 0x74
-_TIME_BYTES, _AGE_BYTES = 7, 6
+BYPASS = re.compile(r"db-((?!0{16})[0-9a-f]{16})")
+"""The sign of a fallback to the database."""
+_UNANSWERED = re.compile(r"w-([0-9]{1,17})-([0-9]{1,5})(?:-([0-9a-f]{8}))?")
+_MAX_UNANSWERED = 16_383
+_WORDS = re.compile(rf"{NEW}|{BROKEN}|{BYPASS.pattern}|{_UNANSWERED.pattern}|{ALL}(-[A-Za-z0-9_-]{{10,43}})?")
+_ISSUED = re.compile(r"[A-Za-z0-9_-]{22,}")
 
 
-def is_whole(text: str) -> bool:
-    """Whether each of the joined tokens is undamaged. Only a server can tell whether it is any good."""
-    return all(_UNSEALED.fullmatch(part) or unseal(part) for part in SEPARATOR.split(text))
+def is_well_formed(text: str) -> bool:
+    """Whether each part has the shape of one. Only a server can tell whether it is undamaged, or any good."""
+    return all(_WORDS.fullmatch(part) or _is_issued(part) for part in SEPARATOR.split(text))
 
 
-def has_values(token: str) -> bool:
-    """Whether its session may have written or read a value that only the cache has.
+def _is_issued(part: str) -> bool:
+    return bool(_ISSUED.fullmatch(part)) and not _UNANSWERED.fullmatch(part)
 
-    Servers then pad the varint of its era with a zero byte.
+
+def has_values(part: str) -> bool:
+    """Whether its session may have written or read a value that only the cache has. Servers begin any other with r."""
+    return not part.startswith("r") and _is_issued(part)
+
+
+def may_be_undated(part: str) -> bool:
+    """Whether it may have a fallback to the database that no server has given a time."""
+    return part.startswith("d")
+
+
+def is_of_cluster(part: str, mark: str | None, sample: str | None) -> bool:
+    """Whether it may have a past in the cluster that has issued a mark and a token.
+
+    All the tokens of one cluster have the same third to sixth characters.
     """
-    if not (token.startswith(("A", "d")) and _SEALED.fullmatch(token) and len(token) % 4 != 1):
-        return False
-    return era_of(base64.urlsafe_b64decode(token + "=="))[1:].endswith(b"\0")
+    if _UNANSWERED.fullmatch(part):
+        return bool(unanswered_in([part], mark).parts)
+    return not sample or not _is_issued(part) or part[2:6] == sample[2:6]
 
 
-def era_of(body: bytes) -> bytes:
-    """The varint that follows the header, any bypass and any restart."""
-    at = _past_varint(body, _past_varint(body, _HEADER_BYTES)) if body[0] & _BYPASSED else _HEADER_BYTES
-    if body[0] & _RESTARTED:
-        regions = int.from_bytes(body[at + _TIME_BYTES :][:1]).bit_count()
-        at += _TIME_BYTES + 1 + (regions and regions * _AGE_BYTES + _TIME_BYTES)
-    return body[at : _past_varint(body, at)]
+class Unanswered(NamedTuple):
+    """Parts that stand for writes which may land until a time in microseconds, and their longest chain's length."""
+
+    parts: list[str]
+    until: int
+    chain: int
 
 
-def undated_bypasses(text: str) -> list[str]:
-    """A part for each of its fallbacks to the database that no server has given a time."""
-    parts = [part for part in SEPARATOR.split(text) if part.startswith("d")]
-    bare = [part for part in parts if re.fullmatch(_FALLBACK, part)]
-    for body in filter(None, map(unseal, parts)):
-        age_at = _past_varint(body, _HEADER_BYTES)
-        others = sum((byte & 0x7F) << 7 * i for i, byte in enumerate(body[_HEADER_BYTES:age_at]))
-        if body[age_at:].startswith(b"\0"):
-            bare.append(f"db-{~others & _MASK:016x}")
-    return bare
+def unanswered_in(tokens: Iterable[str], mark: str | None) -> Unanswered:
+    """Those that may be of the cluster that has issued a mark."""
+    matches = (_UNANSWERED.fullmatch(token) for token in tokens if token.startswith("w-"))
+    own = [found for found in matches if found and (not mark or found[3] in (None, _name_in(mark)))]
+    until, chain = (max((int(found[i]) for found in own), default=0) for i in (1, 2))
+    return Unanswered([found[0] for found in own], until, chain)
 
 
-def _past_varint(body: bytes, at: int) -> int:
-    while body[at : at + 1] >= b"\x80":
-        at += 1
-    return at + 1
+def unanswered_part(until: int, chain: int, mark: str | None) -> str:
+    return f"w-{until}-{min(chain, _MAX_UNANSWERED)}-{_name_in(mark)}".rstrip("-")
+
+
+def _name_in(mark: str | None) -> str:
+    return (mark or "")[5:13]
 
 
 def is_mark(part: str) -> bool:
@@ -78,66 +92,14 @@ def is_mark_for_all(part: str) -> bool:
     return part == ALL or part.startswith(_ALL_BUT)
 
 
-def names_cluster_of(mark: str, token: str) -> bool:
-    """Whether a mark may stand for writes of the cluster that gave a token."""
-    if not token.startswith(("A", "d")) or not _SEALED.match(token):
+def names_cluster_of(mark: str, own: str | None) -> bool:
+    """Whether a mark may stand for writes of the cluster that has issued another."""
+    if own is None:
         return True
-    cluster = base64.urlsafe_b64decode(token[:8])[4:0:-1].hex()
     if is_mark_for_all(mark):
-        return cluster not in re.findall(".{8}", mark[len(_ALL_BUT) :])
-    return cluster_of(mark) == f"{ALL}-{cluster}"
+        return _name_in(own) not in re.findall(".{8}", mark[len(_ALL_BUT) :])
+    return cluster_of(mark) == cluster_of(own)
 
 
 def cluster_of(mark: str) -> str:
     return mark[:13]
-
-
-def seal(body: bytes) -> str:
-    checksum = _xxh64(body).to_bytes(8, "little")[:_SUM_BYTES]
-    return base64.urlsafe_b64encode(body + checksum).rstrip(b"=").decode()
-
-
-def unseal(token: str) -> bytes | None:
-    if not _SEALED.fullmatch(token) or len(token) % 4 == 1:
-        return None
-    body = base64.urlsafe_b64decode(token + "==")[:-_SUM_BYTES]
-    return body if seal(body) == token else None
-
-
-# XXH64 with the seed zero. The libraries for it are compiled, which is much to ask for the checksum of 40 bytes.
-
-_P1, _P2, _P3 = 0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9
-_P4, _P5 = 0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5
-_MASK = (1 << 64) - 1
-
-
-def _xxh64(data: bytes) -> int:
-    stripes, words, halves = (len(data) // size * size for size in (32, 8, 4))
-    state = _P5
-    if stripes:
-        lanes = [_P1 + _P2, _P2, 0, -_P1]
-        for stripe in struct.iter_unpack("<4Q", data[:stripes]):
-            lanes = list(map(_round, lanes, stripe))
-        state = sum(map(_rotate, lanes, (1, 7, 12, 18)))
-        for lane in lanes:
-            state = (state ^ _round(0, lane)) * _P1 + _P4
-    state += len(data)
-    for (word,) in struct.iter_unpack("<Q", data[stripes:words]):
-        state = _rotate(state ^ _round(0, word), 27) * _P1 + _P4
-    for (half,) in struct.iter_unpack("<I", data[words:halves]):
-        state = _rotate(state ^ half * _P1, 23) * _P2 + _P3
-    for byte in data[halves:]:
-        state = _rotate(state ^ byte * _P5, 11) * _P1
-    for shift, prime in ((33, _P2), (29, _P3), (32, 1)):
-        state &= _MASK
-        state = (state ^ state >> shift) * prime
-    return state & _MASK
-
-
-def _round(lane: int, word: int) -> int:
-    return _rotate(lane + word * _P2, 31) * _P1 & _MASK
-
-
-def _rotate(value: int, bits: int) -> int:
-    value &= _MASK
-    return (value << bits | value >> (64 - bits)) & _MASK

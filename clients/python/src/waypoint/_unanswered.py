@@ -1,51 +1,37 @@
-"""A write that got no answer may yet land, and must then lose to its session's later writes, in any service.
+"""A write that got no answer may land until its deadline. Its session's later writes, in any service, come after that.
 
-So the session's time moves to that write's version, as a reply would have moved it. The client joins a token that has
-that time and no past.
+The client joins a part with that time to the token, and a server then moves the session past the write.
 """
 
 from collections.abc import Sequence
 
 from ._locks import holding
-from ._token import era_of, seal, unseal
+from ._region import Backend
+from ._token import unanswered_in, unanswered_part
 from .session import Session
 
-_ABOVE_TOKEN = 2  # how far servers put a write's version above its token's time, if its ID is older
-_FORMATS = (0x01, 0x02, 0x75, 0x76)
-_CLUSTER, _TIME = slice(1, 5), slice(5, 12)
-_NO_PAST = bytes(2)
-_NO_ERA = b"\x02"  # for a session that no server has answered; the first to see it gives it one
+_LONGEST_WAIT = 5.0  # after that a server is left to judge
 
 
-def cluster_in(token: str, mark: str | None) -> bytes:
-    """That of a reply's token or of a client's mark, as a token has it. It is empty if there is neither."""
-    return (_readable(token.partition(".")[0]) or b"")[_CLUSTER] or bytes.fromhex((mark or "")[5:13])[::-1]
+def pass_write(session: Session, sent: Sequence[str], lands_by: int, mark: str | None) -> None:
+    def replace_parts() -> None:
+        before, present = unanswered_in(sent, mark), unanswered_in(session._branches(), mark)
+        until, chain = max(lands_by, before.until, present.until), max(before.chain + 1, present.chain)
+        session._advance(present.parts, unanswered_part(until, chain, mark))
+
+    holding(session._lock, replace_parts)
 
 
-def pass_write(session: Session, sent: Sequence[str], id_micros: int, cluster: bytes, several: bool) -> None:
-    parts = {part: body for token in sent for part in token.split(".") if (body := _readable(part))}
-    if several:
-        parts = {part: body for part, body in parts.items() if body[_CLUSTER] == cluster}
-    era = _NO_ERA
-    if first := next(iter(parts.values()), None):
-        cluster, era = first[_CLUSTER], era_of(first)
-    if not cluster:
-        return
-    now = max([id_micros, *(int.from_bytes(body[_TIME], "little") + _ABOVE_TOKEN for body in parts.values())])
-    head, tail = b"\x01" + cluster, era + _NO_PAST
-    replaced = [part for part, body in parts.items() if body == head + body[_TIME] + tail]
+async def await_unanswered(sent: Sequence[str], backend: Backend) -> float:
+    """Comes before a write, and returns how long it has waited.
 
-    def token_at(micros: int) -> str:
-        return seal(head + micros.to_bytes(7, "little") + tail)
-
-    def replace_last() -> None:
-        last = session._passed.get(head + tail, 0)
-        session._advance([*replaced, token_at(last)], token_at(max(now, last)))
-        session._passed[head + tail] = max(now, last)
-
-    holding(session._lock, replace_last)
-
-
-def _readable(part: str) -> bytes | None:
-    body = unseal(part)
-    return body if body and body[0] in _FORMATS else None
+    A server would hold the write too. But a caller who gave up meanwhile would leave a new one in doubt, and so one
+    who always gives up soon would never get through.
+    """
+    if not any(token.startswith("w-") for token in sent):
+        return 0
+    now = backend.known_time() or await backend.now()
+    if (wait := min(unanswered_in(sent, backend.mark()).until / 1e6 - now, _LONGEST_WAIT)) <= 0:
+        return 0
+    await backend.sleep(wait)
+    return wait

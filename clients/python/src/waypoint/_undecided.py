@@ -7,7 +7,7 @@ from itertools import pairwise
 from typing import Any
 from weakref import WeakValueDictionary
 
-from ._doubt import did_nothing
+from ._doubt import Doubts, did_nothing
 from ._effects import Ask, digest_of, has_removed_nothing, has_replaced, is_gone, is_hold, is_undone_by, may_remove
 from ._io import Word
 from .errors import WaypointError
@@ -20,24 +20,6 @@ _READS = re.compile(
     rb"|SM?ISMEMBER|[SZ]CARD|ZM?SCORE|ZCOUNT|Z(REV)?(RANK|RANGE|RANGEBYSCORE)|LINDEX|LRANGE|EVAL(SHA)?_RO",
     re.IGNORECASE,
 )
-
-
-class Doubts(dict[str, str]):
-    """The stamp that each was sent with, a colon and the digest of its values, by a name for its key and step."""
-
-    def __init__(self) -> None:
-        self.own: set[str] = set()
-        """Those that were sent in this run of a task, and not only in an earlier one."""
-        self.written: dict[str, Sequence[Word]] = {}
-        """For each key with doubts of an earlier run, once this run may have undone something, its last decision.
-
-        That is empty unless it may have removed the key.
-        """
-        self.removers: dict[str, Sequence[Word]] = {}
-        """For each such doubt, the decision of this run that has removed its key."""
-        self.follows_a_retry = False
-        """Then a removal may find nothing because that retry has made it already."""
-
 
 _by_stamp: WeakValueDictionary[str, Doubts] = WeakValueDictionary()
 

@@ -25,7 +25,7 @@ from ._message import MESSAGE_HEADER, own_stamp
 from ._stamps import stamped
 from ._token import ALL
 from .errors import WaypointError
-from .session import HEADER, Session, copies_of, token_in
+from .session import HEADER, Session, copies_of, current_or_none, token_in
 
 _DOUBTS_HEADER = "waypoint-in-doubt"
 _OWNER_HEADER = (
@@ -56,7 +56,7 @@ def _mark_error_handlers() -> None:
 def _after_every_write(handle: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(handle)
     def marked(*args: Any, **kwargs: Any) -> Any:
-        with _scope.current() or Session() as session:
+        with current_or_none() or Session() as session:
             session.merge(ALL)
             return handle(*args, **kwargs)
 
@@ -75,7 +75,9 @@ def _hold_retries_in_doubt() -> None:
         is_lent = options.get("producer") or options.get("connection")  # those may be closed by then
         if held is None or is_lent or _may_be_killed(current_task):
             return send(task, args, kwargs, *rest, **options)
-        held.append((_scope.current(), functools.partial(send, task, *copy.deepcopy((args, kwargs)), *rest, **options)))
+        held.append(
+            (current_or_none(), functools.partial(send, task, *copy.deepcopy((args, kwargs)), *rest, **options))
+        )
         return task.AsyncResult(options["task_id"])
 
     Task.apply_async = apply_async
@@ -93,7 +95,7 @@ def _may_be_killed(task: Any) -> bool:
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
     """Celery sends the message even if this raises, as at a soft time limit. So the token goes in before any wait."""
-    session, given = _scope.current(), token_in(headers)
+    session, given = current_or_none(), token_in(headers)
     _put_token(session, given, headers)
     # A retry or a subtask may have a copy of another task's headers. A relayed message keeps its own stamp.
     running = _stamps_of(current_task.request) if current_task else []
@@ -167,7 +169,7 @@ def _may_be_chord_callback(task_id: str | None) -> bool:
 
 
 def _enter(task: Any, **_: Any) -> None:
-    session, senders = _session_of(task.request), _scope.current() if task.request.is_eager else None
+    session, senders = _session_of(task.request), current_or_none() if task.request.is_eager else None
     if session and senders:
         senders.merge(session.export())
     task.request.waypoint_session, task.request.waypoint_retries = senders or session, []

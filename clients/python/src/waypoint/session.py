@@ -4,16 +4,13 @@ import re
 import sys
 import threading
 from collections.abc import Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING, NamedTuple, Self
+from typing import NamedTuple, Self, cast
 
 from . import _exit, _scope
+from ._doubt import Doubts
 from ._locks import locked
 from ._token import BROKEN, MAX_MARKS, NEW, SEPARATOR, is_mark, is_mark_for_all
 from .errors import WaypointError
-
-if TYPE_CHECKING:
-    from ._commands import Commands
-    from ._undecided import Doubts
 
 HEADER = "waypoint-token"
 """The name of the token in HTTP headers and messages."""
@@ -49,12 +46,9 @@ class Session:
         self._mark_merges = 0  # how many merges have brought any
         self._marks_for_all = 0  # how many have brought one for every cluster
         self._bypasses = 0  # its fallbacks to the database; its token shows only the first for each key
-        self._passed: dict[bytes, int] = {}  # the time of the last token that `pass_write` made, by cluster and era
         self._doubts: dict[str, Doubts] = {}  # by the stamps of the messages that it has worked on
-        self._last_client: Commands | None = None
+        self._last_client: object = None
         self._scopes: set[_scope.Scope] = set()  # its open `with` statements
-        self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
-        self._stamped_at = 0.0  # by the monotonic clock
         self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
         self._in_cookies = False  # a browser is to keep its tokens, each of which then takes a cookie
 
@@ -73,7 +67,7 @@ class Session:
     @staticmethod
     def current() -> "Session":
         """The session of the enclosing `with`."""
-        session = _scope.current()
+        session = current_or_none()
         if session is None:
             raise _scope.absence()
         return session
@@ -173,6 +167,10 @@ class Session:
         for token in sent:
             if token not in added:
                 self._tokens.pop(token, None)
+
+
+def current_or_none() -> Session | None:
+    return cast(Session | None, _scope.current())
 
 
 def join(tokens: Sequence[str], among: bool = True) -> str:

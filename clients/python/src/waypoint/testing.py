@@ -4,6 +4,7 @@ import copy
 import itertools
 import math
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,7 @@ from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Write
 from ._server import Wait
-from ._token import ALL, NEW, is_mark, is_region_mark, seal, unseal
+from ._token import ALL, NEW, is_mark, is_region_mark
 from .client import AsyncClient, Client
 from .errors import WaypointError
 
@@ -78,7 +79,7 @@ class _Write(NamedTuple):
 
 
 _EVERY_WRITE = -1
-_FAKE = b"\xff" + bytes(3)  # begins a token in a format that no release will use; the fake's name follows
+_FAKE = "rfake-"  # begins a token; the fake's name and its past follow, in hex
 _MARK, _MARK_CHARS = "open-fakefake", 29
 
 _models: "WeakSet[_Model]" = WeakSet()
@@ -92,7 +93,7 @@ class _Model:
     several_clusters = False
 
     def __init__(self) -> None:
-        self._header = _FAKE + os.urandom(8)
+        self._header = _FAKE + os.urandom(8).hex()
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
         self.elapsed = 0.0
@@ -107,6 +108,9 @@ class _Model:
 
     def mark(self) -> str:
         return _MARK + os.urandom(8).hex()
+
+    def sample(self) -> None:
+        pass
 
     def known_time(self) -> None:
         pass
@@ -159,7 +163,7 @@ class _Model:
                 self.writes[place] = self.writes[place]._replace(past=after)
         # Keys and values are bytes, so the token is the first text. Other fakes' parts of it come back.
         for token in [word for word in words[1:] if isinstance(word, str)][:1]:
-            others = "".join(f".{part}" for part, body in _bodies(token) if not body.startswith(self._header)).encode()
+            others = "".join(f".{part}" for part in _bodies(token) if not part.startswith(self._header)).encode()
             reply = [reply[0] + others, *reply[1:]] if isinstance(reply, list) else reply + others
         return reply
 
@@ -381,13 +385,13 @@ class _Model:
         return max(shown, default=-1)
 
     def _token(self, past: int) -> bytes:
-        return seal(self._header + past.to_bytes((past.bit_length() + 7) // 8)).encode()
+        return f"{self._header}{past:x}".encode()
 
     def _past(self, tokens: Word) -> int:
         past = 0
-        for _, body in _bodies(tokens):
+        for body in _bodies(tokens):
             if body.startswith(self._header):
-                past |= int.from_bytes(body.removeprefix(self._header))
+                past |= int(body.removeprefix(self._header), 16)
         return past
 
     def _value(self, place: int) -> Word | None:
@@ -432,10 +436,10 @@ def _option(options: Sequence[Word], name: str, default: object) -> Any:
     return dict(zip(options[::2], options[1::2], strict=False)).get(name, default)
 
 
-def _bodies(tokens: Word) -> Iterator[tuple[str, bytes]]:
-    """Each of the joined tokens that has a past, with its body."""
+def _bodies(tokens: Word) -> Iterator[str]:
+    """Each of the joined tokens that has a past."""
     for token in str(tokens).split("."):
-        if token != NEW and not token.startswith("db-"):
-            if not (body := unseal(token)) or not body.startswith(_FAKE):
+        if token != NEW and not token.startswith(("db-", "w-")):
+            if not re.fullmatch(rf"{_FAKE}[0-9a-f]{{17,}}", token):
                 raise WaypointError("BADTOKEN", "the token is not from a fake")
-            yield token, body
+            yield token

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -40,12 +41,19 @@ type Append struct {
 	past   Lengths
 	// end is its ledger's length just after it, once that is known.
 	end int
+	// follows and precedes pair an append that was given up with its session's next. Each is a number plus one, or zero.
+	follows, precedes int
 }
 
 // Issue returns the number and the tag of a new append.
 func (l *Ledgers) Issue(ledger int, past Lengths) (number int, tag string) {
 	l.appends = append(l.appends, Append{ledger: ledger, past: past})
 	return len(l.appends) - 1, fmt.Sprintf("t%0*x", TagBytes-1, len(l.appends)-1)
+}
+
+// GiveUp says that an append's session went on to another without its answer. If it is made at all, it must come first.
+func (l *Ledgers) GiveUp(number, next int) {
+	l.appends[number].precedes, l.appends[next].follows = next+1, number+1
 }
 
 // Told returns the length that any decision which begins now must find.
@@ -104,6 +112,9 @@ func (l *Ledgers) place(number, end int, past *Lengths) error {
 		return fmt.Errorf("two histories: appends %x and %x both end at %d", other, number, end)
 	}
 	a.end, l.at[a.ledger][end] = end, number
+	if a.follows != 0 && l.appends[a.follows-1].end > end || a.precedes != 0 && cmp.Or(l.appends[a.precedes-1].end, end) < end {
+		return fmt.Errorf("out of order: an append that was given up lies after its session's next, and one of them is %x", number)
+	}
 	past.Merge(a.past)
 	past[a.ledger] = max(past[a.ledger], end)
 	return nil
