@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // A request is copied only to a node that is quicker than the wait so far. Links keep their order, so a
 // ping that leaves with the first copy measures the very queue that the next would join, while it grows.
@@ -15,6 +18,8 @@ type lag struct {
 	pingedAt, owedSince stamp.Time
 	// pingTrip is that of the last answer, which came at pongAt.
 	pingTrip, pongAt stamp.Time
+	// lateAt is when an answer last took over shortLag, and lateTrip about the longest of those lately.
+	lateAt, lateTrip stamp.Time
 }
 
 // A ping's trip stands for pingLasts times its length.
@@ -28,6 +33,12 @@ func (l *lag) pinged(now stamp.Time) {
 
 func (l *lag) ponged(sent, now stamp.Time) {
 	l.pingTrip, l.pongAt, l.owedSince = now-sent, now, 0
+	if now-l.lateAt >= slowFor {
+		l.lateTrip = 0
+	}
+	if l.pingTrip > shortLag {
+		l.lateAt, l.lateTrip = now, max(l.pingTrip, l.lateTrip-l.lateTrip/8)
+	}
 	if sent < l.pingedAt {
 		l.owedSince = l.pingedAt
 	}
@@ -66,13 +77,23 @@ func (g *Gateway) isWorthACopy(p *part, next *peer) bool {
 	return worth
 }
 
+// isInTouch reports whether a node has been heard as lately as its pings allow.
+func (g *Gateway) isInTouch(to *peer) bool {
+	return g.env.Mono-to.heardAt < nodeview.Silence+pingLasts*to.pingTrip
+}
+
 // secondLag returns how far behind the second quickest replica of a shard is, which every write waits for.
+// One that has given no late answer yet counts as quick, since it may have stopped.
 func (g *Gateway) secondLag(p part) stamp.Time {
 	first, second := stamp.Never, stamp.Never
 	for _, to := range g.routes[p.shard] {
-		if by := to.behind(g.env.Mono); to.up || to == g.self {
+		var by stamp.Time
+		if g.env.Mono-to.lateAt < slowFor {
+			by = max(to.behind(g.env.Mono), to.lateTrip)
+		}
+		if to.up || to == g.self {
 			first, second = min(first, by), min(second, max(first, by))
 		}
 	}
-	return second
+	return min(second, maxQueueing/2)
 }
