@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
@@ -38,6 +39,9 @@ func (m *Mesh) attempt(dials context.Context, p *peer, addr string) {
 	ctx, cancel := context.WithTimeout(dials, dialTimeout)
 	raw, err := m.port.cfg.Dial(ctx, addr)
 	cancel()
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		m.pauseForAbsent(p)
+	}
 	if err != nil {
 		return
 	}
@@ -74,6 +78,16 @@ func (m *Mesh) attempt(dials context.Context, p *peer, addr string) {
 	m.owner.Unlock()
 	if refused && !errors.Is(err, errStarting) {
 		m.port.warn("cannot link to a peer", addr, err)
+	}
+}
+
+// pauseForAbsent spaces out the dials to a node that is not running, unless it is a partner. It calls its whole
+// region when it starts. Ten dials a second from every node to a dead machine's ten were a fifth of a region's packets.
+func (m *Mesh) pauseForAbsent(p *peer) {
+	m.owner.Lock()
+	defer m.owner.Unlock()
+	if !m.sharesGroup(p.id) {
+		p.nextDial = max(p.nextDial, m.sweeps()+pauseAbsent)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -333,6 +334,18 @@ func TestStartingPeerIsLeftAlone(t *testing.T) {
 		})
 		if took := time.Since(began); took < time.Second {
 			t.Errorf("asking again is %v, and three handshakes came within %v", keepAsking, took)
+		}
+	}
+}
+
+func TestOnlyPartnersKeepCallingANodeThatIsNotRunning(t *testing.T) {
+	for grouped, want := range map[bool]sweeps{false: pauseAbsent, true: 0} {
+		a, _, _ := newPair(t, pairOptions{timeless: true, grouped: grouped})
+		a.port.cfg.Dial = func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+		p := a.mesh.peer(a.peer)
+		before := max(p.nextDial, a.mesh.sweeps())
+		if a.mesh.attempt(t.Context(), p, ""); max(p.nextDial-before, 0) != want {
+			t.Errorf("with grouped %t, the next dial is %d sweeps away", grouped, p.nextDial-before)
 		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	// is accepted spares the peer a flood of them when it wakes.
 	holdConnected = sweeps(700 * time.Millisecond / sweepEvery)
 	pauseRefused  = sweeps(time.Second / sweepEvery)
+	// pauseAbsent still lets a node that might found a cluster hear of this one; see foundingGrace in package control.
+	pauseAbsent = sweeps(400 * time.Millisecond / sweepEvery)
 	// handshakeTimeout is how long a connection has to say who it is.
 	handshakeTimeout = 5 * time.Second
 	// maxHandshakes bounds connections that have not said who they are.
