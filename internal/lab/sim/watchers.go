@@ -15,7 +15,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-// A watcher keeps a copy of each of its keys. It reads a key once after each event, in any region, and with
+// A keyWatcher keeps a copy of each of its keys. It reads a key once after each event, in any region, and with
 // no more than the event's token. So a change that it misses, or a token that falls short, leaves an old copy.
 //
 //   - At each progress, its copies are judged as reads by the sessions that the cursor covers.
@@ -30,6 +30,8 @@ type keyWatcher struct {
 	keys   []int
 	// moves is the chance, in percent, that it goes to another node after a progress.
 	moves int
+	// stays keeps it in its region.
+	stays bool
 
 	at    *machine
 	node  *node.Node
@@ -62,23 +64,35 @@ func (w *world) startWatchers() {
 		return
 	}
 	for range 1 + w.IntN(3) {
-		wa := &keyWatcher{w: w, moves: pick(w.dice, 0, 3, 20), at: pick(w.dice, w.machines...)}
+		var topics []wire.Topic
 		if name := string(pick(w.dice, w.keys...).name); w.percent(50) {
-			wa.topics = []wire.Topic{{Name: name[:pick(w.dice, 0, 1, w.IntN(len(name)+1))], Prefix: true}}
+			topics = []wire.Topic{{Name: name[:pick(w.dice, 0, 1, w.IntN(len(name)+1))], Prefix: true}}
 		} else {
 			for _, k := range w.Perm(len(w.keys))[:1+w.IntN(len(w.keys))] {
-				wa.topics = append(wa.topics, wire.Topic{Name: string(w.keys[k].name)})
+				topics = append(topics, wire.Topic{Name: string(w.keys[k].name)})
 			}
 		}
-		for k := range w.keys {
-			if name := string(w.keys[k].name); slices.ContainsFunc(wa.topics, func(t wire.Topic) bool { return name == t.Name || t.Prefix && strings.HasPrefix(name, t.Name) }) {
-				wa.keys = append(wa.keys, k)
-			}
-		}
-		w.watchers = append(w.watchers, wa)
+		wa := w.addWatcher(pick(w.dice, w.machines...), topics)
+		wa.moves = pick(w.dice, 0, 3, 20)
 		w.after(pick(w.dice, 0, w.between(0, w.length)), wa.move)
-		w.after(w.length/2, wa.checkNode)
 	}
+}
+
+// addWatcher returns one that has yet to ask.
+func (w *world) addWatcher(m *machine, topics []wire.Topic) *keyWatcher {
+	wa := &keyWatcher{w: w, topics: topics, at: m}
+	for k := range w.keys {
+		if wa.wants(string(w.keys[k].name)) {
+			wa.keys = append(wa.keys, k)
+		}
+	}
+	w.watchers = append(w.watchers, wa)
+	wa.checkNode()
+	return wa
+}
+
+func (wa *keyWatcher) wants(key string) bool {
+	return slices.ContainsFunc(wa.topics, func(t wire.Topic) bool { return key == t.Name || t.Prefix && strings.HasPrefix(key, t.Name) })
 }
 
 // noteSession keeps a session that has just been answered.
@@ -108,38 +122,44 @@ func (wa *keyWatcher) checkNode() {
 	wa.w.after(wa.w.between(10*ms, 100*ms), wa.checkNode)
 }
 
-// move ends the watch, if there is one, and resumes it at some node.
-func (wa *keyWatcher) move() {
-	w, m, old, oldNode := wa.w, wa.at, wa.watch, wa.node
-	if old != nil && m.node == oldNode {
+// leave ends the watch, if there is one.
+func (wa *keyWatcher) leave() {
+	m, old := wa.at, wa.watch
+	if wa.watch = nil; old != nil && m.node == wa.node {
 		m.whenRunning(func() {
 			m.enter()
 			m.node.Feed().Unwatch(old)
 			m.leave()
 		})
 	}
-	watch := &feed.Watch{Topics: wa.topics}
-	wa.watch, wa.at = nil, w.beside(m)
-	if w.percent(10) {
+}
+
+// move resumes it at some node, after a while.
+func (wa *keyWatcher) move() {
+	w := wa.w
+	wa.leave()
+	if wa.at = w.beside(wa.at); !wa.stays && w.percent(10) {
 		wa.at = pick(w.dice, w.machines...)
+	}
+	w.after(pick(w.dice, 100, w.spread(ms, 150*ms)), wa.ask)
+}
+
+func (wa *keyWatcher) ask() {
+	w, m, watch := wa.w, wa.at, &feed.Watch{Topics: wa.topics}
+	if !m.running() {
+		wa.move()
+		return
 	}
 	if wa.cursor != "" {
 		watch.From = []byte(wa.cursor)
 	}
-	w.after(pick(w.dice, 100, w.spread(ms, 150*ms)), func() {
-		m := wa.at
-		if !m.running() {
-			wa.move()
-			return
-		}
-		watch.Ready = func() { w.after(w.between(0, 200), func() { wa.take(watch) }) }
-		wa.watch, wa.node = watch, m.node
-		w.logf("%v asks, resuming %t", wa, watch.From != nil)
-		m.enter()
-		m.node.Feed().ProgressEvery = 10 * ms
-		m.node.Feed().Watch(watch)
-		m.leave()
-	})
+	watch.Ready = func() { w.after(w.between(0, 200), func() { wa.take(watch) }) }
+	wa.watch, wa.node = watch, m.node
+	w.logf("%v asks, resuming %t", wa, watch.From != nil)
+	m.enter()
+	m.node.Feed().ProgressEvery = 10 * ms
+	m.node.Feed().Watch(watch)
+	m.leave()
 }
 
 func (wa *keyWatcher) take(watch *feed.Watch) {
@@ -189,7 +209,7 @@ func (wa *keyWatcher) take(watch *feed.Watch) {
 func (wa *keyWatcher) onChange(e feed.Event) {
 	w := wa.w
 	k := slices.IndexFunc(w.keys, func(k key) bool { return string(k.name) == e.Key })
-	if !slices.ContainsFunc(wa.topics, func(t wire.Topic) bool { return e.Key == t.Name || t.Prefix && strings.HasPrefix(e.Key, t.Name) }) || wa.cursor == "" {
+	if !wa.wants(e.Key) || wa.cursor == "" {
 		w.failf("event out of turn: %v got %s of %q", wa, e.Kind, e.Key)
 	}
 	if k < 0 { // a filler's or a decider's

@@ -4,6 +4,11 @@ import (
 	"flag"
 	"runtime"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 var watchSeeds = flag.Uint64("watch-seeds", 200, "how many schedules with watchers to run; half as many more have scopes, and decisions")
@@ -28,4 +33,103 @@ func TestWatchersInSchedules(t *testing.T) {
 			t.Errorf("no schedule had %q", what)
 		}
 	}
+}
+
+// watchFrom returns a watcher of every key that has begun at m, and keeps to its region.
+func (w *world) watchFrom(m *machine, topics ...wire.Topic) *keyWatcher {
+	wa := w.addWatcher(m, topics)
+	wa.stays = true
+	if wa.ask(); !w.runUntil(w.now+second, func() bool { return wa.cursor != "" }) {
+		w.failf("%v has not begun", wa)
+	}
+	return wa
+}
+
+// watchBothWays watches every key by its name, and by a prefix.
+func (w *world) watchBothWays(m *machine) []*keyWatcher {
+	var named []wire.Topic
+	for _, k := range w.keys {
+		named = append(named, wire.Topic{Name: string(k.name)})
+	}
+	return []*keyWatcher{w.watchFrom(m, named...), w.watchFrom(m, wire.Topic{Name: "k", Prefix: true})}
+}
+
+func (w *world) expectNoReset() {
+	if w.runFor(second); w.result.Counts["watches reset"] > 0 {
+		w.failf("a watch was reset")
+	}
+}
+
+func TestWatchersHearOfWhatACopyBrings(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.LogBytes = 1 }, func(w *world) {
+		w.watchBothWays(w.regions[1][0])
+		mend := w.cutBetween(w.regions[0], w.regions[1])
+		w.set(w.regions[0][0], 1, newSession())
+		w.runFor(3 * second)
+		mend()
+		w.runFor(2 * second)
+		if w.regions[1][0].node.Status().Counters.Copies == 0 {
+			w.failf("nothing was copied")
+		}
+		w.expectNoReset()
+	})
+}
+
+func TestWatchersThatMoveAsAValueIsSweptHearOfIt(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		const ttl = 4 * second
+		deadline := w.now + ttl
+		w.ask(w.issue(gateway.Op{Kind: gateway.Set, TTL: ttl}, 1, w.machines[0], newSession(), nil))
+		w.runFor(second) // so that only the sweep knows of it
+		for i := range stamp.Time(20) {
+			w.after(deadline+i*10*ms-w.now, w.watchFrom(w.machines[0], wire.Topic{Name: "k", Prefix: true}).move)
+		}
+		w.runFor(deadline - w.now)
+		w.expectNoReset()
+	})
+}
+
+func TestWatchersOutliveEachNodeThatFeedsThem(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		watchers, spare := w.watchBothWays(w.machines[3]), w.machines[3]
+		for i, m := range w.machines[:3] {
+			if i%2 == 0 {
+				w.pauseFor(m, second)
+			} else {
+				w.crashFor(m, second)
+			}
+			w.runFor(10 * ms)
+			w.set(spare, 1+i, newSession())
+			w.runFor(800 * ms)
+			for _, wa := range watchers {
+				if wa.copies[1+i].event == nil && wa.at != m {
+					w.failf("%v has not heard of k%d while %v is out", wa, 1+i, m)
+				}
+			}
+			w.runFor(2 * second)
+			w.awaitReady()
+		}
+		w.expectNoReset()
+	})
+}
+
+// The node's stream outlasts its replica, and must not pass for one that has heard everything.
+func TestWatchersMissNothingOfAReplicaThatLeavesAndReturns(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		held := w.groups(0)[0][0].Holder
+		m, name := w.machine(held.Node), wire.Topic{Name: string(w.keys[1].name)}
+		wa := w.watchFrom(m, name)
+		w.runFor(second)
+		wa.leave()
+		for i, to := range []*machine{w.machines[3], m} {
+			claim := topology.Claim{Node: to.id, Grant: held.Grant + 1 + uint16(i)}
+			w.edit(0, func(region *topology.Region) { region.Groups[0][0].Next = claim })
+			if w.runFor(2 * second); i == 0 {
+				w.set(w.machines[3], 1, newSession())
+				w.runFor(second)
+			}
+		}
+		w.awaitReady()
+		wa.ask()
+	})
 }
