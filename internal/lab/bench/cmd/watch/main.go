@@ -134,8 +134,11 @@ func fanout(ctx context.Context) error {
 		}
 	}
 	took := time.Since(began)
-	time.Sleep(time.Second)
-	fmt.Printf("%d writes in %v, and %d events\n", written, took.Round(time.Millisecond), events.Load())
+	owed := int64(written * *listeners * (strings.Count(*nodes, ",") + 1))
+	for events.Load() < owed && time.Since(began) < took+patience {
+		time.Sleep(10 * time.Millisecond)
+	}
+	fmt.Printf("%d writes in %v, and %d of %d events in %v\n", written, took.Round(time.Millisecond), events.Load(), owed, time.Since(began).Round(time.Millisecond))
 	return err
 }
 
