@@ -6,16 +6,20 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// forwardedGroup returns an entry node, and the first key's replicas with the one that it asks in front. All have their links.
-func (w *world) forwardedGroup() (entry *machine, group []*machine) {
+// forwardedGroup returns an entry node, and the first key's replicas with the one that it asks in front. Its trips to its peers take so much longer.
+func (w *world) forwardedGroup(trip stamp.Time) (entry *machine, group []*machine) {
 	entry, first := w.forwarder()
 	group = []*machine{first}
 	for _, replica := range w.groups(0)[w.shardAt(entry, 0)] {
 		if m := w.machine(replica.Holder.Node); m != first {
-			group = append(group, m)
+			group, m.pipeTo(first.id).lag = append(group, m), trip
 		}
+	}
+	for range 20 { // so that the group knows its trips
+		w.made(w.usualWrite(gateway.Set, entry, newSession()))
 	}
 	return entry, group
 }
@@ -33,12 +37,12 @@ func (w *world) writeExpectingVouches(entry *machine, want uint64) *call {
 
 // writeUnknownToItsCoordinator makes one that is acknowledged while that hears nothing from its peers.
 func (w *world) writeUnknownToItsCoordinator() (c *call, group []*machine, mend func()) {
-	entry, group := w.forwardedGroup()
+	entry, group := w.forwardedGroup(ms)
 	mendOne, mendOther := group[1].pipeTo(group[0].id).cut(), group[2].pipeTo(group[0].id).cut()
 	return w.writeExpectingVouches(entry, 1), group, func() { mendOne(); mendOther() }
 }
 
-func quickLinks(p *plan) { twoShards(p); p.lan = 200 }
+func quickLinks(p *plan) { twoShards(p); p.lan = 50 }
 
 func TestVouchesEndAWriteThatEveryLaterReadShows(t *testing.T) {
 	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
@@ -80,7 +84,7 @@ func TestVouchesOutliveALossOfPowerToAnyTwoReplicas(t *testing.T) {
 
 func TestVouchesOfOnePeerEndNoWrite(t *testing.T) {
 	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
-		entry, group := w.forwardedGroup()
+		entry, group := w.forwardedGroup(ms)
 		group[2].pause()
 		defer group[2].resume()
 		w.writeExpectingVouches(entry, 0)
@@ -90,11 +94,17 @@ func TestVouchesOfOnePeerEndNoWrite(t *testing.T) {
 // Both peers have closed the entry's own time before it comes, so only its coordinator knows its stamp.
 func TestVouchesLeaveOutAnEntryThatComesLate(t *testing.T) {
 	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
-		entry, group := w.forwardedGroup()
+		entry, group := w.forwardedGroup(ms)
 		for _, peer := range group[1:] {
 			w.after(10*ms, group[0].pipeTo(peer.id).cut())
-			peer.pipeTo(group[0].id).lag = 2 * ms
 		}
+		w.writeExpectingVouches(entry, 0)
+	})
+}
+
+func TestVouchesAreNotSentOverAQuickNetwork(t *testing.T) {
+	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
+		entry, _ := w.forwardedGroup(0)
 		w.writeExpectingVouches(entry, 0)
 	})
 }

@@ -56,6 +56,7 @@ func (g *Gateway) listWrites(op *Op, a *atomicWrite, step wire.Step) {
 	if step == wire.CommitStep || step == wire.RetireStep {
 		op.keys, op.parts = append(op.keys, a.mark.CommitKey()), append(op.parts, part{shard: g.decidingShard(a.mark), end: 1})
 	} else {
+		op.keys, op.parts = slices.Grow(op.keys, len(a.changes)), slices.Grow(op.parts, len(a.changes))
 		for i := range a.changes {
 			key := a.changes[i].Key
 			shard := g.shardBeside(g.decidingShard(a.mark), key)

@@ -135,21 +135,25 @@ func (g *Gateway) datedByArrival(d *dated) bool {
 
 // chooseVersion gives a write without an ID its version, unless it has one.
 func (g *Gateway) chooseVersion(d *dated) {
-	if d.version.Time != 0 {
-		return
+	if d.version.Time == 0 {
+		g.giveVersion(d.Op, g.timeOf(d))
 	}
-	d.version = g.chosenIDs.next(g.timeOf(d))
-	line := lineOf(d.Op)
-	line.dated = g.dateOf(d.Op)
-	if d.Queued == 0 && d.Gap.Ago == 0 && g.env.Now-g.waited(d.Op) > line.written {
+}
+
+// giveVersion gives it one of this time.
+func (g *Gateway) giveVersion(op *Op, at stamp.Time) {
+	op.version = g.chosenIDs.next(at)
+	line := lineOf(op)
+	line.dated = g.dateOf(op)
+	if op.Queued == 0 && op.Gap.Ago == 0 && g.env.Now-g.waited(op) > line.written {
 		line.sideBySide = nil
 	} else if len(line.sideBySide) == maxSideBySide {
 		line.sideBySide = slices.Delete(line.sideBySide, 0, maxSideBySide/2)
 	}
-	if last := len(line.sideBySide) - 1; d.SideBySide && (last < 0 || line.sideBySide[last] != d.version.Time) {
-		line.sideBySide = append(line.sideBySide, d.version.Time)
+	if last := len(line.sideBySide) - 1; op.SideBySide && (last < 0 || line.sideBySide[last] != op.version.Time) {
+		line.sideBySide = append(line.sideBySide, op.version.Time)
 	}
-	d.joinLine()
+	op.joinLine()
 }
 
 // joinLine has the later writes of a connection count this one among the earlier.

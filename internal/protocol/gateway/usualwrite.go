@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -13,8 +14,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
 
-// The short path of a write at its entry node. The usual write is a Set or a Del with its client's ID,
-// which can be sent at once, and whose first replica acknowledges it. It has no command, part or
+// The short path of a write at its entry node. The usual write is a Set or a Del that needs no round of
+// reading, which can be sent at once, and whose first replica acknowledges it. It has no command, part or
 // request, and ticks do not look at its Op: all that they need is in a sentWrite.
 //
 // Invariant: at any moment such a write can be spelt out, into the Op that would have sent
@@ -29,7 +30,9 @@ type usualWrites struct {
 	count int
 	// ownAcks are queued for the same reason as ownReplies.
 	ownAcks []wire.Ack
+	// message and reply are room for one.
 	message wire.UsualWrite
+	reply   wire.Reply
 }
 
 // sentWrite is one of them. Its fields are as in a part, or in an Op.
@@ -47,7 +50,7 @@ type sentWrite struct {
 
 // isUsualWrite judges a Set or a Del by itself.
 func (op *Op) isUsualWrite() bool {
-	return op.ID.Time > op.Follows && !op.FixedVersion && !op.Plain && op.Revision == 0 &&
+	return (op.ID.Time > op.Follows || op.ID == stamp.Version{}) && !op.FixedVersion && !op.Plain && op.Revision == 0 &&
 		op.dropped == nil && len(op.Keys) == 1 && len(op.Keys[0]) <= keyspace.MaxKeyBytes && !keyspace.Reserved(op.Keys[0]) &&
 		len(op.Value) <= largeBytes && op.TTL >= 0 && op.TTL <= stamp.Never/2
 }
@@ -71,7 +74,11 @@ func (g *Gateway) takesUsualWrites() bool {
 }
 
 // isTimely reports whether a write's ID is good and has not been asked for again, and neither its deadline nor its TTL has passed.
+// One without an ID must not have waited anywhere.
 func (g *Gateway) isTimely(op *Op) bool {
+	if op.lacksID() {
+		return !g.late(op) && !g.needsGuard(op) && !g.pauses.since(op)
+	}
 	_, resent := g.askedAgain(op.ID)
 	return !resent && !g.isOverdue(op) && g.checkAge("ID", op.ID.Time) == nil && (op.TTL == 0 || op.ID.Time+op.TTL > g.env.Now)
 }
@@ -90,9 +97,13 @@ func (g *Gateway) beginUsualWrite(op *Op) bool {
 	if to == nil || to.silent || !g.summary.Admits(t) {
 		return false
 	}
-	op.short, op.sentWrite, op.version = true, true, op.versionAbove(t.Now)
+	if op.short, op.sentWrite = true, true; op.lacksID() {
+		g.giveVersion(op, max(t.Now+token.AboveToken, g.env.Now))
+	} else {
+		op.version = op.versionAbove(t.Now)
+		op.joinLine()
+	}
 	op.packed = g.vetPacked(op, key, op.Value, op.packed)
-	op.joinLine()
 	g.mixPrefixes(op)
 
 	g.track(op)
@@ -131,7 +142,7 @@ func (g *Gateway) describeUsual(op *Op) *wire.UsualWrite {
 		m.Value = op.packed
 	}
 	if op.TTL != 0 {
-		m.Expires = op.ID.Time + op.TTL
+		m.Expires = cmp.Or(op.ID.Time, op.version.Time) + op.TTL
 	}
 	return m
 }
@@ -166,8 +177,8 @@ func (g *Gateway) onAck(from topology.NodeID, m *wire.Ack) {
 	if w != nil && w.to.id == from && g.confirmedInTime(w, m.Safe) {
 		g.endUsualWrite(w, m)
 	} else if w != nil || g.inSlot(m.ID) != nil { // most have ended by then, on the peers' word
-		reply := m.Reply()
-		g.onReply(g.peer(from), &reply)
+		g.usualWrites.reply = m.Reply()
+		g.onReply(g.peer(from), &g.usualWrites.reply)
 	}
 }
 
@@ -214,7 +225,7 @@ func (g *Gateway) spellOutWrite(w *sentWrite) {
 	_ = g.bind(op).check(g) // a write's own never fails
 	op.started, op.open, op.since, op.deadline = true, 1, w.sentAt-op.Waited, w.deadline+op.transferTime()
 	g.split(op)
-	op.parts[0], op.request.Keys = g.partOfWrite(w), nil
+	op.parts[0], op.request.Keys = g.partOfWrite(w), op.onlyKey[:0]
 	if place := slices.Index(g.routes[w.shard], w.to); place >= 0 {
 		op.parts[0].tried = 1 << place
 	}

@@ -83,6 +83,10 @@ func TestUsualWritesAreAsOnTheLongPath(t *testing.T) {
 		op := usualSet(func(*Op) {})
 		op.Kind, op.ID.Time, op.TTL = []Kind{Set, Del}[dice.IntN(2)], near(1200*ms), stamp.Time(dice.IntN(3))*300*ms
 		op.Follows = stamp.Time(dice.IntN(2)) * near(500*ms)
+		if dice.IntN(3) == 0 {
+			op.ID, op.SideBySide, op.Pauses = stamp.Version{}, dice.IntN(4) > 0, uint32(dice.IntN(3))
+			op.Queued, op.ArrivedBy = stamp.Time(dice.IntN(4)/3)*50*ms, stamp.Time(dice.IntN(3))*-8*ms
+		}
 		if op.Kind == Del {
 			op.Value, op.TTL = nil, 0
 		}

@@ -7,6 +7,8 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 type laggard struct {
 	// third is how long after a commit the third replica has lately answered, and disk how long a sync has taken.
 	third, disk stamp.Time
+	// first is how long a commit has taken.
+	first stamp.Time
 	// seq, unless zero, is the write that is being timed, which committed at since.
 	seq       uint64
 	since     stamp.Time

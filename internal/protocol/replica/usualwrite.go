@@ -86,7 +86,7 @@ func (s *writes) logUsual(from topology.NodeID, m *wire.UsualWrite) bool {
 		s.env.NoteDependent(req)
 	}
 	s.group.coordinate(&e)
-	s.acks.await(writer{seq: e.Seq, node: from, id: m.ID, takesVouches: from != s.env.Self}, false)
+	s.acks.await(writer{seq: e.Seq, node: from, id: m.ID, takesVouches: s.acks.wantsVouches(from)}, false)
 	return true
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
@@ -16,6 +17,14 @@ import (
 // The coordinator may not know yet that the write is committed. A reader at a peer can already see it in
 // that state, so a survivor keeps its unconfirmed entries, and a fresh report tells of it.
 // See journal/decisions/speed/peers-vouch-for-a-write.md.
+
+// vouchTrip is the least trip to a peer at which vouches save more than they cost. Over a quicker
+// network each takes a wake-up of its own, which is as long as the half trip that they save.
+const vouchTrip = 400
+
+func (s *acks) wantsVouches(entry topology.NodeID) bool {
+	return entry != s.env.Self && s.laggard.first >= vouchTrip
+}
 
 // listAwaited appends the usual writes that wait for the entries of a run of the own log.
 func (s *acks) listAwaited(list []wire.Awaited, run *wire.Run) []wire.Awaited {

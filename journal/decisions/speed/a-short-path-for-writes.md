@@ -66,4 +66,4 @@ Two tests hold the short path to the long one: at the entry node for random toke
 ## What is left
 
 - In a cluster that has restarted from its disks, or lost data, the replica asks its gate about each write from then on. At first such writes took the whole long path, as would those of every upgraded cluster.
-- A write with `ID *`, and every plain write, takes the long path; see [plain pipelines](../../measurements/what-limits-plain-pipelines.md).
+- A write with `ID *` takes the short path unless it has waited on its machine. A plain write begins with a round of reading, and takes the long path; see [plain pipelines](../../measurements/what-limits-plain-pipelines.md).

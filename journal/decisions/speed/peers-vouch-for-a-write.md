@@ -30,7 +30,8 @@ Recovery already had to cope with that state, since a reader at a peer could see
 | --- | --- |
 | The coordinator's `Ack` is still sent | Leaving it out would save one small message of eight. But a write would then need three links to its entry node in place of one, and a silent one would cost each write a hedge. Now a peer may keep quiet for any reason. |
 | A peer that stamps the entry late keeps quiet | The two peers' stamps would differ, and only the coordinator knows whether a late stamp can name a log. |
-| So does one that has barred old IDs, or promises disks | Both are rare, and the `Ack` has their rules. |
+| A group whose commits take under 0.4 ms asks for none | On loopback with stock clients, vouches were about 6% of the messages between nine nodes, by count, and each such message is a wake-up. There they save no time. |
+| A peer that has barred old IDs, or promises disks, keeps quiet too | Both are rare, and the `Ack` has their rules. |
 
 ## Figures
 
