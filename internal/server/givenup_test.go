@@ -112,3 +112,23 @@ func TestRowsMissesWhatItsSessionHadFromTheDatabase(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarPipelineThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
+	const ahead = 10
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startVirtual(t, "")
+		first, second := cluster.talkTo(farRegion), cluster.talkTo(farRegion)
+		var input []byte
+		for i := range ahead {
+			input = resp.AppendCommand(input, []string{"GETSET", "SETNX"}[i%2], fmt.Sprint(i), "old") // unlike commands go in turn
+		}
+		first.Send(string(resp.AppendCommand(input, "GETSET", "fare", "old")))
+		time.Sleep(2 * maxStall)
+		second.Expect("SET fare new", "+OK")
+		for range ahead + 1 {
+			first.Reply()
+		}
+		time.Sleep(time.Second)
+		second.Expect("GET fare", "$new")
+	})
+}

@@ -28,30 +28,6 @@ func (c *virtualCluster) talkTo(region int) *resptest.Conn {
 	return conn
 }
 
-func TestAFarPipelineThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
-	const ahead = 10
-	var fare string
-	synctest.Test(t, func(t *testing.T) {
-		cluster := startVirtual(t, "")
-		first, second := cluster.talkTo(farRegion), cluster.talkTo(farRegion)
-		var input []byte
-		for i := range ahead {
-			input = resp.AppendCommand(input, []string{"GETSET", "SETNX"}[i%2], fmt.Sprint(i), "old") // unlike commands go in turn
-		}
-		first.Send(string(resp.AppendCommand(input, "GETSET", "fare", "old")))
-		time.Sleep(2 * maxStall)
-		second.Expect("SET fare new", "+OK")
-		for range ahead + 1 {
-			first.Reply()
-		}
-		time.Sleep(time.Second)
-		if fare = string(second.Do("GET", "fare").Text); fare != "old" && fare != "new" {
-			t.Fatalf("the fare is %q", fare)
-		}
-	})
-	testutil.ExpectFailure(t, fare == "old", "a write that waited behind far decisions has replaced a later one")
-}
-
 func TestUnreadRepliesOfWritesWithoutAnIDKeepToTheirBound(t *testing.T) {
 	const valueBytes, bound = 1 << 19, maxUnreadBytes + windowBytes
 	var unread int64

@@ -20,6 +20,8 @@ type writeOrder struct {
 	queued time.Duration
 	// yielded says that it was such a write. That wait follows a stall, so it counts however short.
 	yielded bool
+	// decides says that it has begun a WP.DO without an ID since it last waited for room.
+	decides bool
 	// counted is what is left of the bytes that had arrived when they were last counted. Later
 	// ones have waited for no more than sinceCount, unless those had filled the socket.
 	counted    int
@@ -95,7 +97,7 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 			o.wroteUpTo, o.own, gap.before = max(o.wroteUpTo, at), append(o.own, at), min(gap.before, at)
 		}
 	}
-	if len(o.own) == from || slices.ContainsFunc(step, (*request).timedOut) || slices.ContainsFunc(step, (*request).wroteAfar) {
+	if len(o.own) == from || slices.ContainsFunc(step, (*request).timedOut) || slices.ContainsFunc(step, (*request).wentAfar) {
 		o.queued, o.sinceCount = o.queued+took, o.sinceCount+took
 	}
 	if slices.ContainsFunc(step, (*request).Yielded) {
@@ -113,8 +115,16 @@ func (r *request) timedOut() bool {
 	return errors.Is(r.Err, gateway.ErrTryAgain) && !r.Yielded() && !r.Overtaken()
 }
 
-// wroteAfar leaves out decisions. Far pipelines of those often share their keys, and too many would be refused.
-func (r *request) wroteAfar() bool { return r.Far && r.Kind != gateway.Decide }
+func (r *request) wentAfar() bool { return r.Far }
+
+// awaitRoom is makeRoom. Decisions without IDs can keep a window full for seconds, so that wait counts against the next.
+func (c *plainSession) awaitRoom() {
+	o, since := &c.order, c.stopwatch.lap
+	if c.makeRoom(); o.decides {
+		took := c.stopwatch.lap - since
+		o.queued, o.sinceCount, o.decides = o.queued+took, o.sinceCount+took, false
+	}
+}
 
 func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != gateway.Outbid }
 
