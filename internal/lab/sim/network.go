@@ -87,7 +87,7 @@ func (m *machine) Open(to topology.NodeID) {
 }
 
 // Send implements node.Links.
-func (m *machine) Send(to topology.NodeID, frames []byte) {
+func (m *machine) Send(to topology.NodeID, frames []byte) (spare []byte) {
 	w, p := m.w, m.pipeTo(to)
 	w.result.Digest = crc32.Update(w.result.Digest, crc32.IEEETable, frames)
 	w.checkDictionaries(frames, p.to)
@@ -98,7 +98,7 @@ func (m *machine) Send(to topology.NodeID, frames []byte) {
 		w.tap(p, frames)
 	}
 	if !p.link.up || p.known != p.link.connection || len(frames) == 0 {
-		return
+		return frames
 	}
 	var buf []byte
 	if n := len(w.spare); n > 0 {
@@ -106,6 +106,7 @@ func (m *machine) Send(to topology.NodeID, frames []byte) {
 	}
 	p.bytes += len(frames)
 	p.put(item{at: w.now + p.transit(), batch: append(buf, frames...), writes: len(w.writes)})
+	return frames
 }
 
 // Queued implements node.Links.

@@ -9,10 +9,10 @@ import (
 
 type noLinks struct{}
 
-func (noLinks) Open(topology.NodeID)         {}
-func (noLinks) Send(topology.NodeID, []byte) {}
-func (noLinks) Unread(topology.NodeID) int   { return 0 }
-func (noLinks) Queued(topology.NodeID) int   { return 0 }
+func (noLinks) Open(topology.NodeID)                {}
+func (noLinks) Send(topology.NodeID, []byte) []byte { return nil }
+func (noLinks) Unread(topology.NodeID) int          { return 0 }
+func (noLinks) Queued(topology.NodeID) int          { return 0 }
 
 func init() {
 	gateway.NewDriver = func(id topology.NodeID, m *topology.Map) gateway.Driver {

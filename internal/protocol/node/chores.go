@@ -5,11 +5,11 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // ChoresDue reports whether DoChores should be called in the rest after this round.
 func (n *core) ChoresDue() bool { return n.env.Mono >= n.choresAt && n.clock.Agreed() }
 
-// DoChores takes a millisecond or two, and spares the ticks of the next tenth of a second most of their work.
+// DoChores takes about a millisecond at most, and spares the next ticks most of their work.
 func (n *core) DoChores() {
 	budget := choreEntries
 	for _, s := range n.replicas {
-		settled, done := s.DoChores(max(budget, settleStep), n.env.Mono+2*choresEvery)
+		settled, done := s.DoChores(max(budget, settleStep), n.env.Mono+4*choresEvery)
 		if budget -= settled; !done {
 			return
 		}

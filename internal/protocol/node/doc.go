@@ -15,7 +15,7 @@
 //     Waiting until all input at hand has been fed in makes larger batches.
 //  5. While RepairDue, call SendRepair between other work.
 //  6. Call SettleAhead, if it likes, just after output has left. In rounds, call
-//     DoChores in its place when ChoresDue.
+//     DoChores in its place when ChoresDue, and now and then WorkingSet.
 //  7. When SyncDue, and every second or so: write what TakeJournal returns, call
 //     BeginSync, sync the journal while other work goes on, and call EndSync.
 //

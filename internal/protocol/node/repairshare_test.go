@@ -12,10 +12,10 @@ import (
 
 type noLinks struct{}
 
-func (noLinks) Open(topology.NodeID)         {}
-func (noLinks) Send(topology.NodeID, []byte) {}
-func (noLinks) Unread(topology.NodeID) int   { return 0 }
-func (noLinks) Queued(topology.NodeID) int   { return 0 }
+func (noLinks) Open(topology.NodeID)                {}
+func (noLinks) Send(topology.NodeID, []byte) []byte { return nil }
+func (noLinks) Unread(topology.NodeID) int          { return 0 }
+func (noLinks) Queued(topology.NodeID) int          { return 0 }
 
 // A grant of zero means no limit, and a link comes up just as its backlog is to leave.
 func TestEveryPingOnANewLinkHasAGrant(t *testing.T) {

@@ -10,10 +10,13 @@ import (
 // sentBytes is Links that only counts.
 type sentBytes int
 
-func (*sentBytes) Open(topology.NodeID)                    {}
-func (*sentBytes) Unread(topology.NodeID) int              { return 0 }
-func (*sentBytes) Queued(topology.NodeID) int              { return 0 }
-func (s *sentBytes) Send(_ topology.NodeID, frames []byte) { *s += sentBytes(len(frames)) }
+func (*sentBytes) Open(topology.NodeID)       {}
+func (*sentBytes) Unread(topology.NodeID) int { return 0 }
+func (*sentBytes) Queued(topology.NodeID) int { return 0 }
+func (s *sentBytes) Send(_ topology.NodeID, frames []byte) []byte {
+	*s += sentBytes(len(frames))
+	return frames
+}
 
 func TestNoFrameLeavesBeforeANewIncarnationIsDurable(t *testing.T) {
 	self, other := topology.MakeID(0, 1), topology.MakeID(0, 2)

@@ -30,7 +30,7 @@ const (
 	// batch of writes it takes as many as that had, up to maxSettleStep.
 	settleStep, maxSettleStep = 16, 128
 	// A node in rounds does its chores about every choresEvery, for choreEntries in one rest.
-	choresEvery, choreEntries = 96 * ms, 2048
+	choresEvery, choreEntries = 48 * ms, 1024
 
 	// keysPerTick bounds the search for a prefix to about 0.1 ms of each tick.
 	keysPerTick = 2048

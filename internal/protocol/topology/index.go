@@ -1,5 +1,7 @@
 package topology
 
+import "github.com/waypoint-cache/waypoint/internal/storage/prefetch"
+
 // Index remembers what a map has for some nodes. A lookup touches one cache line, where that of a
 // map touches three, one after another. The zero Index is empty.
 type Index[T any] struct {
@@ -24,4 +26,10 @@ func (x *Index[T]) Get(id NodeID) *T {
 func (x *Index[T]) Set(id NodeID, to *T) {
 	slot := &x.slots[place(id)]
 	slot.id, slot.to = id, to
+}
+
+// AddToWorkingSet is Get, and adds what that reads.
+func (x *Index[T]) AddToWorkingSet(set *prefetch.Set, id NodeID) *T {
+	prefetch.Add(set, &x.slots[place(id)])
+	return x.Get(id)
 }

@@ -105,3 +105,18 @@ func TestATailThatCannotBeWrittenStopsTheJournal(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAnEarlyDrainWaitsForHalfATail(t *testing.T) {
+	r := newRig(t)
+	r.add(1)
+	if r.must(r.DrainEarly()); r.tail.used == 0 {
+		t.Error("one small batch was written out")
+	}
+	r.addBatch(strings.Repeat("x", earlyBytes))
+	if r.must(r.DrainEarly()); r.tail.used != 0 {
+		t.Errorf("%d bytes are left in the tail", r.tail.used)
+	}
+	r.add(1)
+	r.kill()
+	r.expect(whole, 3)
+}
