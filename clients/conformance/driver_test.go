@@ -56,6 +56,8 @@ type step struct {
 	//	publish stamps a message, and gives its token and stamp, joined with a comma
 	//	decide  makes the typed call that Value names, on Key with Args; see decisions_test.go
 	//	sync    covers every region's acknowledged writes
+	//	watch   watches Keys, or the prefix Group, and gets URL after the first event; it reads Key after each
+	//	        but progress, and gives Value once that is found
 	//	flush   sends the results so far and a newline, and has none of its own
 	//	wait    gets URL with a plain HTTP client, and gives the body
 	//	listen  is call, but runs Steps after each line of the response, and gives their results
@@ -271,6 +273,8 @@ func (d *goDriver) runHop(ctx context.Context, cache *client.Client, addrs []str
 	switch s.Op {
 	case "decide":
 		return typedCall(ctx, cache, s)
+	case "watch":
+		return watchUntil(ctx, cache, s)
 	case "sync":
 		return "ok", cache.Sync(ctx)
 	case "publish":

@@ -22,6 +22,8 @@ var stories = []struct {
 	{"writes and deletes follow the token", writesFollowTheToken},
 	{"an atomic write is seen whole", atomicWrite},
 	{"a wide fan-out keeps the token short", wideFanOut},
+	{"a watch hears of a change, and reads it", watchHearsAChange},
+	{"a watch outlives its server", watchOutlivesItsServer},
 	{"a fill is cached", patiently(fillIsCached)},
 	{"a fill loses to a write that its miss did not see", patiently(fillLoses)},
 	{"a standby's old row is refused", patiently(oldRowIsRefused)},

@@ -35,7 +35,8 @@ func TestWatchesKeepToTheGrants(t *testing.T) {
 	c.Expect("WP.WATCH new PREFIX fare:", "*[$progress")
 	r.run("user set shop --read wa")
 	v := c.Reply()
-	for ; v.Kind != resp.Error; v = c.Reply() {
+	for v.Kind != resp.Error {
+		v = c.Reply()
 	}
 	if got := resptest.Text(v); !strings.HasPrefix(got, "-NOPERM") {
 		t.Errorf("once its grant was taken away, the watch got %s", got)

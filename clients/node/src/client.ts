@@ -17,6 +17,7 @@ import { HEADER, Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced, type Wait } from "./trace.js";
 import { type Warmed, Warmer, type WarmLoader, type WarmOptions } from "./warm.js";
+import type { WatchEvent, WatchOptions } from "./watch.js";
 import { checkChanges, checkCommand, checkedTtl, checkKey, checkKeys, checkValue, expiry, withId } from "./words.js";
 
 export type { IdOptions, Options, Stats, WriteOptions };
@@ -54,6 +55,9 @@ type Value = Buffer | null;
 
 /** The commands whose second argument is a value. */
 const STORES = new Set(["WP.SET", "WP.FILL"]);
+
+/** The most that the session of a watch gathers, if its loop makes no calls that would shorten it. */
+const TOKENS_IN_A_WATCH = 64;
 
 /** A client that is bound to one session. It shares that client's connections, and needs no closing. */
 export type Handle = Omit<Client, "close">;
@@ -251,6 +255,29 @@ export class Client extends Decisions {
   async sync(): Promise<void> {
     const { session } = this;
     await this.#merger.sync(session, session.marks(), "ALL");
+  }
+
+  /**
+   * Yields the changes of some keys or of a prefix, each once it is visible in the region. The token of a change or a reset
+   * is first merged into the session, so a read in the loop reflects it. A watch has a connection of its own, and moves to
+   * another server if that fails. It throws the last failure once no server has given it progress for `timeoutMs`.
+   */
+  watch(options: WatchOptions): AsyncGenerator<WatchEvent, void> {
+    return this.#watch(this.session, options);
+  }
+
+  async *#watch(session: Session, options: WatchOptions): AsyncGenerator<WatchEvent, void> {
+    if (!this.region.watch) throw new WaypointError("INVALID", "a fake has no watches");
+    this.#noteUse(session);
+    try {
+      for await (const event of this.region.watch(options, () => this.#merger.join(session.tokens()))) {
+        if (event.kind !== "progress") session.merge(event.token);
+        if (session.tokens().length > TOKENS_IN_A_WATCH) await this.compactAfterCall(session);
+        yield event;
+      }
+    } catch (error) {
+      failIn(session)(error);
+    }
   }
 
   /**

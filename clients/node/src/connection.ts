@@ -26,6 +26,10 @@ export interface Endpoint {
   health: Health;
 }
 
+export function dial({ host, port, tls, lookup }: Endpoint): Socket {
+  return (tls ? connectSecurely({ host, port, lookup, servername: isIP(host) ? undefined : host, ...tls }) : connect({ host, port, lookup })).setNoDelay();
+}
+
 /** One copy of a command. */
 export class Attempt {
   sent = performance.now();
@@ -78,9 +82,8 @@ export class Connection {
 
   /** @param bulk Keeps its round trips, which large values stretch, out of the server's. */
   constructor(private readonly endpoint: Endpoint, private readonly bulk: boolean) {
-    const { host, port, tls, greeting, lookup } = endpoint;
-    this.#socket = (tls ? connectSecurely({ host, port, lookup, servername: isIP(host) ? undefined : host, ...tls }) : connect({ host, port, lookup }))
-      .setNoDelay()
+    const { tls, greeting } = endpoint;
+    this.#socket = dial(endpoint)
       .once(tls ? "secureConnect" : "connect", () => this.#opened())
       .on("data", (data: Buffer) => this.#received(data))
       .on("error", (error: NodeJS.ErrnoException) => this.#broke(error.message || String(error.code)))

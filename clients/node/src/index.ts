@@ -12,3 +12,4 @@ export { HEADER, type MessageHeaders, Session } from "./session.js";
 export { expressSessions, type StoreOptions } from "./store.js";
 export { type Call, spans, type Tracer } from "./trace.js";
 export type { Warmed, WarmLoader, WarmOptions } from "./warm.js";
+export type { WatchEvent, WatchOptions } from "./watch.js";

@@ -1,3 +1,4 @@
+import { setMaxListeners } from "node:events";
 import { Clock, timeIn } from "./clock.js";
 import { type Answer, Delivery, type Request, type Stats, type Write } from "./delivery.js";
 import { Detours } from "./detours.js";
@@ -8,6 +9,7 @@ import { type Argument, type Credentials, Server } from "./server.js";
 import { LargeReads } from "./sizes.js";
 import { type Issuer, NEW } from "./token.js";
 import type { Call, Wait } from "./trace.js";
+import { watch, type WatchEvent, type WatchOptions } from "./watch.js";
 
 export type { Stats, Write };
 
@@ -48,6 +50,8 @@ export interface Backend extends Issuer {
   deadline?(quick: boolean): number;
   /** A command that is part of a call under way is given that call's deadline. */
   run(name: string, args: Argument[], write?: Write, quick?: boolean, wait?: Wait, deadline?: number): Promise<unknown>;
+  /** A fake has none. */
+  watch?(options: WatchOptions, token: () => string): AsyncGenerator<WatchEvent, void>;
   close(): void;
 }
 
@@ -72,6 +76,7 @@ export class Region implements Backend {
   #refresher: NodeJS.Timeout | undefined;
   #mark: string | undefined;
   #closed = false;
+  readonly #life = new AbortController();
   readonly #wantsSample: boolean;
   sample: string | undefined;
 
@@ -115,6 +120,7 @@ export class Region implements Backend {
 
   close(): void {
     this.#closed = true;
+    this.#life.abort(closed());
     clearInterval(this.#refresher);
     for (const delivery of this.#underWay) delivery.cancel(closed());
     this.#servers.close();
@@ -130,6 +136,11 @@ export class Region implements Backend {
     this.#large.note(name, args, reply);
     if (name === "WP.PIN") this.#mark = String(reply);
     return reply;
+  }
+
+  watch(options: WatchOptions, token: () => string): AsyncGenerator<WatchEvent, void> {
+    setMaxListeners(0, this.#life.signal); // one for each watch
+    return watch({ servers: this.#servers, life: this.#life.signal, timeoutMs: this.#timeoutMs, token }, options);
   }
 
   deadline(quick = false): number {

@@ -27,7 +27,7 @@ const programsName = () => basename(process.argv[1] ?? process.argv0).replace(/[
 /** One server. All calls share one connection to it, and another for bulk, each dialled when needed. */
 export class Server {
   readonly health = new Health();
-  readonly #endpoint: Endpoint;
+  readonly endpoint: Endpoint;
   readonly #lanes = new Map<boolean, Connection>();
   #closed = false;
 
@@ -41,7 +41,7 @@ export class Server {
     const greeting = [["WP.UNORDERED"], ["CLIENT", "CAPA", "LABELS"], ["CLIENT", "SETNAME", name]];
     if (password) greeting.unshift(["AUTH", username || "default", password]);
     if (tellsWaits) greeting.push(["WP.WAITS"]);
-    this.#endpoint = { addr, host, port: Number(port), tls, greeting, lookup: resolver(), health: this.health };
+    this.endpoint = { addr, host, port: Number(port), tls, greeting, lookup: resolver(), health: this.health };
   }
 
   /** Sends a command once, on a connection that is not silent. */
@@ -50,7 +50,7 @@ export class Server {
     if (!connection || connection.silent || connection.closed) {
       connection?.retire();
       this.health.dialled();
-      this.#lanes.set(bulk, (connection = new Connection(this.#endpoint, bulk)));
+      this.#lanes.set(bulk, (connection = new Connection(this.endpoint, bulk)));
     }
     const attempt = connection.send(words, wake);
     if (this.#closed) connection.retire();

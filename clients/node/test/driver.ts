@@ -119,6 +119,14 @@ async function run(cache: Handle, { op, key, keys, value, args, ttlMs, lagMs, wa
       return (await fetch(url)).text();
     case "decide":
       return showResult(await typedCall(cache, value, key, args, { ...options, id }));
+    case "watch": {
+      let begun: Promise<Response> | undefined;
+      for await (const { kind } of cache.watch({ keys: keys ?? [], prefix: group })) {
+        if (kind !== "progress" && show(await cache.get(key)) === value) break;
+        await (begun ??= fetch(url));
+      }
+      return value;
+    }
     case "sync":
       return cache.sync();
     case "publish":

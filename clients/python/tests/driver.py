@@ -181,6 +181,12 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
             return requests.get(step["url"]).text
         case "decide":
             return show_result(typed_call(client, step))
+        case "watch":
+            for seen, event in enumerate(client.watch(step["keys"] or (), prefix=step["group"])):
+                if event.kind != "progress" and show(client.get(key)) == step["value"]:
+                    return str(step["value"])
+                if not seen:
+                    requests.get(step["url"])
         case "sync":
             client.sync()
         case "publish":
@@ -273,6 +279,14 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             return (await load()).decode()
         case "decide":
             return show_result(await typed_call(client, step))
+        case "watch":
+            begun = False
+            async for event in client.watch(step["keys"] or (), prefix=step["group"]):
+                if event.kind != "progress" and show(await client.get(key)) == step["value"]:
+                    return str(step["value"])
+                if not begun:
+                    begun = True
+                    await load()
         case "sync":
             await client.sync()
         case "publish":

@@ -63,12 +63,15 @@ func (w *world) expectNoReset() {
 func TestWatchersHearOfWhatACopyBrings(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.LogBytes = 1 }, func(w *world) {
 		w.watchBothWays(w.regions[1][0])
-		mend := w.cutBetween(w.regions[0], w.regions[1])
+		copies := func() uint64 { return w.regions[1][0].node.Status().Counters.Copies }
+		before, mend := copies(), w.cutBetween(w.regions[0], w.regions[1])
+		w.runFor(2 * second)
 		w.set(w.regions[0][0], 1, newSession())
+		w.load(w.regions[0][0], 100, 20*ms)
 		w.runFor(3 * second)
 		mend()
 		w.runFor(2 * second)
-		if w.regions[1][0].node.Status().Counters.Copies == 0 {
+		if copies() == before {
 			w.failf("nothing was copied")
 		}
 		w.expectNoReset()
@@ -131,5 +134,66 @@ func TestWatchersMissNothingOfAReplicaThatLeavesAndReturns(t *testing.T) {
 		}
 		w.awaitReady()
 		wa.ask()
+	})
+}
+
+// The watcher's replica stores a write late, and cannot show it before a slow sync. Its read goes to a peer that rightly lacks it.
+func TestWatchersHearOfAWriteThatWasStoredLate(t *testing.T) {
+	direct(t, Chaos, []int{3}, func(p *plan) { p.syncTime = 90 * ms }, func(w *world) {
+		writer, m := w.machines[0], w.machines[1]
+		wa := w.watchFrom(m, wire.Topic{Name: string(w.keys[1].name)})
+		for lag := 10 * ms; lag < 60*ms; lag += 7 * ms {
+			mend := w.cutBetween(w.machines[:1], w.machines[2:])
+			writer.pipes[m.index].lag += lag
+			write := w.issue(gateway.Op{Kind: gateway.Set}, 1, writer, newSession(), nil)
+			w.send(write, 0)
+			w.runFor(300 * ms)
+			writer.pipes[m.index].lag -= lag
+			mend()
+			w.runFor(2 * second)
+			if read := wa.copies[1].read; read == nil || read.got[0] != write.write.number || wa.copies[1].event.Kind != wire.ChangeSet {
+				w.failf("%v has missed w%d", wa, write.write.number)
+			}
+		}
+	})
+}
+
+// A region of 24 nodes and 32 shards, in which every node has a watch.
+func TestWatchersOfAPrefixCostTheirNodeLittle(t *testing.T) {
+	direct(t, Chaos, []int{24}, func(p *plan) { p.shards = 32 }, func(w *world) {
+		for _, m := range w.machines {
+			w.watchFrom(m, wire.Topic{Name: "k", Prefix: true})
+		}
+		w.runFor(second)
+		frames, changes := map[*machine]int{}, 0
+		w.tap = func(p *pipe, batch []byte) {
+			var r wire.Reader
+			for len(batch) > 0 {
+				_, m, rest, err := r.Next(batch)
+				if fed, ok := m.(*wire.Fed); ok {
+					frames[p.to]++
+					changes += len(fed.Changes)
+				}
+				if batch = rest; err != nil {
+					w.failf("%v", err)
+				}
+			}
+		}
+		for range 50 {
+			w.watchFrom(w.machines[0], wire.Topic{Name: "k", Prefix: true})
+		}
+		clear(frames)
+		w.set(w.machines[0], 1, newSession())
+		w.runFor(second)
+		w.tap = nil
+		const beats = 22
+		for _, m := range w.machines {
+			if most := beats * map[bool]int{false: 1, true: w.shards}[m.holds(31)]; frames[m] > most {
+				w.failf("%v got %d frames in a second", m, frames[m])
+			}
+		}
+		if changes == 0 || changes > len(w.machines) {
+			w.failf("one change crossed %d times", changes)
+		}
 	})
 }

@@ -193,8 +193,8 @@ func (f *Feed) Tick() {
 	if len(f.streams) == 0 {
 		return
 	}
-	for i := len(f.streams) - 1; i >= 0; i-- {
-		f.streams[i].tick()
+	for _, s := range slices.Backward(f.streams) { // each may close
+		s.tick()
 	}
 	f.tickWatches()
 }

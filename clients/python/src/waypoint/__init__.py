@@ -9,6 +9,7 @@ from ._load import Source
 from ._message import MESSAGE_HEADER, MessageId
 from ._stamps import message_headers
 from ._warm import Row, Warmed
+from ._watch import Event
 from .client import AsyncClient, Client
 from .errors import WaypointError
 from .session import HEADER, Session
@@ -20,6 +21,7 @@ __all__ = [
     "Call",
     "Change",
     "Client",
+    "Event",
     "MessageId",
     "Row",
     "Session",

@@ -102,6 +102,10 @@ class Region:
         self._detours = Detours()
         self._rations = Rations()
 
+    @property
+    def servers(self) -> Servers:
+        return self._servers
+
     async def close(self) -> None:
         self._servers.close()
 

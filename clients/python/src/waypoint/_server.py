@@ -54,7 +54,7 @@ class Server:
         self.addr, self.health = addr, Health(addr)
         self.region: bytes | None = None
         """Its region's name, once a server has told that."""
-        endpoint = Endpoint(parts[1], int(parts[2]), credentials.tls, greeting, self.health)
+        self.endpoint = endpoint = Endpoint(parts[1], int(parts[2]), credentials.tls, greeting, self.health)
         self.pool, self._plain_writes = io.pool(endpoint), io.pool(endpoint)
 
     def pool_for(self, command: Word) -> Pool:

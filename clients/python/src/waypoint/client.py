@@ -3,7 +3,7 @@
 import copy
 import math
 import ssl
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
 
 from . import _homes
@@ -21,6 +21,7 @@ from ._region import Region
 from ._server import Credentials
 from ._stamps import stamped
 from ._warm import Keys, Progress, Warmed, WarmedRows, WarmLoader, no_loader
+from ._watch import Event, Watch
 from ._words import TTL, Value
 from .errors import WaypointError
 from .session import Session
@@ -255,6 +256,20 @@ class Client(_Base, Decisions):
 
         return finish(self._commands.warm(keys, loaded, ttl, group, progress))
 
+    def watch(
+        self, keys: Sequence[str] = (), *, prefix: str = "", cursor: str | None = None
+    ) -> Generator[Event, None, None]:
+        """Yields the changes of some keys or of a prefix, each once it is visible in the region.
+
+        The token of a change or a reset is first merged into the session, so a read in the loop reflects it. A watch
+        has a connection of its own, and moves to another server if that fails. It raises the last failure once no
+        server has given it progress for the client's timeout.
+
+        Args:
+            cursor: That of an earlier watch of the same keys, in any process. This one goes on from there.
+        """
+        return Watch(self._shared, self._session(), keys, prefix, cursor).blocking()
+
     def close(self) -> None:
         finish(self._close())
 
@@ -344,6 +359,11 @@ class AsyncClient(_Base, AsyncDecisions):
         age: None = None,
     ) -> Warmed:
         return await self._commands.warm(keys, load, ttl, group, progress)
+
+    def watch(
+        self, keys: Sequence[str] = (), *, prefix: str = "", cursor: str | None = None
+    ) -> AsyncGenerator[Event, None]:
+        return Watch(self._shared, self._session(), keys, prefix, cursor).awaited()
 
     async def close(self) -> None:
         await self._close()

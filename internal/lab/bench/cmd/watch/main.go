@@ -156,10 +156,11 @@ func delay(ctx context.Context) error {
 	var fromVisible, fromAck []time.Duration
 	for ; ctx.Err() == nil; time.Sleep(rand.N(20 * time.Millisecond)) {
 		key := fmt.Sprint(*prefix, rand.Uint64())
-		v, err := do(w, "WP.SET", key, "v", "new", "EX", "600", "ID", "*")
+		_, err := do(w, "WP.SET", key, "v", "new", "EX", "600", "ID", "*")
 		acked, visible := time.Now(), time.Now()
 		// It became visible after the last read that missed it was sent.
 		for ; err == nil; time.Sleep(200 * time.Microsecond) {
+			var v resp.Value
 			sent := time.Now()
 			if v, err = do(r, "WP.GET", key, "new"); err != nil || v.Elems[1].Kind != resp.Null {
 				break
