@@ -18,6 +18,22 @@ func (c *Client) SetIfAbsent(ctx context.Context, key string, value []byte, ttl 
 	return isOK(c.setWith(ctx, key, value, ttl, "NX"))
 }
 
+// HoldAll is SetIfAbsent for up to 16 keys of one hash tag, such as "{BA117}:12A" and "{BA117}:12B". It stores
+// value in all of them or in none, and no reader sees some without the others. Release each with CompareAndDel.
+func (c *Client) HoldAll(ctx context.Context, keys []string, value []byte, ttl time.Duration) (bool, error) {
+	if len(keys) == 0 {
+		return false, fmt.Errorf("%w: there are no keys to hold", ErrInvalid)
+	}
+	if err := checkTTL(ttl); err != nil {
+		return false, err
+	}
+	life := "0"
+	if ttl > 0 {
+		life = millis(ttl)
+	}
+	return isOne(c.do(ctx, keys[0], "HOLDALL", append([]string{string(value), life}, keys[1:]...)...))
+}
+
 // SetIfPresent stores value if key has one, and reports whether it did.
 func (c *Client) SetIfPresent(ctx context.Context, key string, value []byte, ttl time.Duration) (bool, error) {
 	return isOK(c.setWith(ctx, key, value, ttl, "XX"))

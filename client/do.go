@@ -29,8 +29,8 @@ func (c *Client) Read(ctx context.Context, key, command string, args ...string) 
 	return scripts.Plain(reply), err
 }
 
-// Eval runs a Lua script as one decision. It may use only key, which is KEYS[1]. As in Redis,
-// the writes that a script has made stand if it then raises an error.
+// Eval runs a Lua script as one decision. Its KEYS[1] is key, and it may use others of that hash tag.
+// As in Redis, the writes that a script has made stand if it then raises an error.
 func (c *Client) Eval(ctx context.Context, key, script string, args ...string) (any, error) {
 	return c.Do(ctx, key, "EVAL", append([]string{script}, args...)...)
 }

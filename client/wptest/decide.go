@@ -12,7 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// receipt is what a decision answered, and the place of the last write of its key by then.
+// receipt is what a decision answered, and the place of the last write of its key by then, or its own last.
 type receipt struct {
 	reply keycmd.Reply
 	at    int
@@ -32,11 +32,18 @@ func (m *model) decide(key, tokens, id string, words []string) ([]byte, error) {
 	first, again := m.receipts[[2]string{key, id}]
 	if !again {
 		first.at = m.newest(key, func(int) bool { return true })
-		reply, next, changed := m.run(key, first.at, command)
+		var effects []keycmd.Effect
+		first.reply, effects = m.run(key, first.at, command, func(other []byte) (keycmd.State, error) {
+			at := m.newest(string(other), func(int) bool { return true })
+			m.addPastOf(seen, at)
+			return m.stateOf(at), nil
+		})
 		m.addPastOf(seen, first.at)
-		if first.reply = reply; changed {
-			first.at = len(m.writes)
-			m.writes = append(m.writes, m.decision(key, from, next, seen.SetBit(seen, first.at, 1)))
+		for _, e := range effects {
+			if e.Changed { // they share one past, and so show together
+				first.at = len(m.writes)
+				m.writes = append(m.writes, m.decision(string(e.Key), from, e.Next, seen.SetBit(seen, first.at, 1)))
+			}
 		}
 		m.receipts[[2]string{key, id}] = first
 	}
@@ -64,7 +71,7 @@ func (m *model) inspect(key, tokens string, words []string) ([]byte, error) {
 	}
 	m.noteRead(seen, key)
 	at, _ := m.shown(key, seen)
-	reply, _, _ := m.run(key, at, command)
+	reply, _ := m.run(key, at, command, nil)
 	return m.wrap(seen, reply), nil
 }
 
@@ -89,16 +96,20 @@ func bytesOf(words []string) [][]byte {
 }
 
 // run gives a command the write at a place, or none if that is -1.
-func (m *model) run(key string, at int, command []byte) (_ keycmd.Reply, next keycmd.State, changed bool) {
-	var state keycmd.State
+func (m *model) run(key string, at int, command []byte, other func([]byte) (keycmd.State, error)) (keycmd.Reply, []keycmd.Effect) {
+	runner := keycmd.Runner{Scripts: m.scripts}
+	reply, _, _ := runner.Run(nil, keycmd.Call{Key: []byte(key), Command: command, Now: m.began + stamp.Span(m.now), Other: other}, m.stateOf(at))
+	return reply, runner.Effects()
+}
+
+func (m *model) stateOf(at int) (state keycmd.State) {
 	if at >= 0 && m.writes[at].liveAt(m.now) && !m.writes[at].noRow {
 		w := &m.writes[at]
 		if state = (keycmd.State{Found: true, Type: w.kind, Value: w.value}); w.expires != 0 {
 			state.Deadline = m.began + stamp.Span(w.expires)
 		}
 	}
-	runner := keycmd.Runner{Scripts: m.scripts}
-	return runner.Run(nil, keycmd.Call{Key: []byte(key), Command: command, Now: m.began + stamp.Span(m.now)}, state)
+	return state
 }
 
 func (m *model) decision(key string, from origin, state keycmd.State, seen past) write {

@@ -19,10 +19,16 @@ import (
 // takeSeats is a script for which each driver gives its fake a stand-in.
 const takeSeats = "return redis.call('DECRBY',KEYS[1],ARGV[1])"
 
-// decide reads "call key argument...". A last word such as "60s" is a TTL, and "-" is empty.
+// decide reads "call key argument...". A last word such as "60s" is a TTL, "-" is empty, and "row/a" is a key with a hash tag.
 func (s *stage) decide(line string) step {
 	words := strings.Fields(line)
 	call := step{Op: "decide", Value: words[0], Key: s.key(words[1]), Args: []string{}}
+	for i, word := range words {
+		if tag, rest, tagged := strings.Cut(word, "/"); tagged {
+			words[i] = s.key(rest) + "{" + s.key(tag) + "}"
+			call.Key = words[1]
+		}
+	}
 	for _, word := range words[2:] {
 		if ttl, _ := time.ParseDuration(word); ttl != 0 {
 			call.TTLMs = int(ttl.Milliseconds())
@@ -60,6 +66,15 @@ getOrSet seat bob =
 getDel seat = 
 getDel seat = nil
 getSet seat ann = nil
+holdAll row/a ann row/b row/a 1h = true
+holdAll row/c bob row/b = false
+read row/b GET = ann
+read row/c EXISTS = 0
+persist row/b = true
+compareAndDel row/b ann = true
+holdAll row/c bob row/b = true
+persist row/b = false
+holdAll row/d bob aisle/d = !ERR
 incr seat 1 = !ERR
 incr seat 1 1h = !ERR
 persist seat = false

@@ -29,6 +29,7 @@ func typedCall(ctx context.Context, c *client.Client, s step) (string, error) {
 		"read":          func() (any, error) { return c.Read(ctx, key, a, s.Args[1:]...) },
 		"eval":          func() (any, error) { return c.Eval(ctx, key, a, s.Args[1:]...) },
 		"setIfAbsent":   func() (any, error) { return c.SetIfAbsent(ctx, key, []byte(a), ttl) },
+		"holdAll":       func() (any, error) { return c.HoldAll(ctx, append([]string{key}, s.Args[1:]...), []byte(a), ttl) },
 		"setIfPresent":  func() (any, error) { return c.SetIfPresent(ctx, key, []byte(a), ttl) },
 		"getOrSet":      func() (any, error) { return c.GetOrSet(ctx, key, []byte(a), ttl) },
 		"compareAndSet": func() (any, error) { return c.CompareAndSet(ctx, key, []byte(a), []byte(b), ttl) },

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -13,76 +14,99 @@ import (
 
 // Transactions that are one decision, and WATCH.
 
-// oneKey is a transaction as a decision would run it.
-type oneKey struct {
-	key      []byte
+// oneTag is a transaction as a decision would run it, on the first of its keys.
+type oneTag struct {
+	keys     [][]byte
 	commands [][]byte
 	bytes    int
 	// obstacle, unless nil, is why it cannot be one.
 	obstacle error
 }
 
-func (o *oneKey) add(key []byte, encode func() ([]byte, error)) {
+// add takes a command, whose keys it may keep.
+func (o *oneTag) add(keys [][]byte, encode func() ([]byte, error)) {
 	if o.obstacle != nil {
 		return
 	}
-	if o.key == nil {
-		o.key = append([]byte{}, key...)
+	var command []byte
+	var err error
+	if o.keys, err = keycmd.AddKeys(o.keys, keys...); err == nil {
+		command, err = encode()
 	}
-	if !bytes.Equal(o.key, key) {
-		*o = oneKey{obstacle: keycmd.ErrSeveralKeys}
-	} else if command, err := encode(); err != nil {
-		*o = oneKey{obstacle: err}
-	} else if o.bytes += len(command); o.bytes > keycmd.MaxCommandBytes {
-		*o = oneKey{obstacle: keycmd.ErrLargeCommand}
-	} else {
-		o.commands = append(o.commands, command)
+	if err == nil && !bytes.Equal(keys[0], o.keys[0]) {
+		command, err = keycmd.On(nil, keys[:1], command)
+	}
+	if o.bytes += len(command); err == nil && o.bytes > keycmd.MaxCommandBytes {
+		err = keycmd.ErrLargeCommand
+	}
+	if o.commands = append(o.commands, command); err != nil {
+		*o = oneTag{obstacle: err}
 	}
 }
 
-// watched is the key of a connection's WATCH.
+// watched has the keys of a connection's WATCHes, and the conditions that they are as those found them.
 type watched struct {
-	key       []byte
-	condition *wire.Watch
+	keys       [][]byte
+	conditions *wire.Watch
 	// failure is why the last WATCH has failed. A client that has not waited for it must not have EXEC run unguarded.
 	failure error
-	// missed says that an earlier one failed, of another key. The two may be one task's, or those of
-	// two that share a pool. So EXEC answers as it does after a conflict, which both will retry.
-	missed bool
+	// failed has the keys of all that have, unless they are countless.
+	failed    [][]byte
+	countless bool
+}
+
+// missed reports whether an earlier WATCH failed, and was not made again. It and the later ones may be one task's,
+// or those of two that share a pool. So EXEC answers as it does after a conflict, which both will retry.
+func (w *watched) missed() bool {
+	all, err := keycmd.AddKeys(slices.Clip(w.keys), w.failed...)
+	return w.countless || err != nil || len(all) > len(w.keys)
 }
 
 func (c *plainSession) watch(args [][]byte) error {
 	if c.multi != nil {
 		return errors.New("ERR Command 'watch' not allowed inside a transaction")
 	}
-	w := c.watched
-	if w == nil || w.condition == nil {
-		w = &watched{key: append([]byte{}, args[1]...), missed: w != nil && (w.missed || !bytes.Equal(w.key, args[1]) || w.key == nil)}
-		c.watched = w
+	w := cmp.Or(c.watched, new(watched))
+	if w.failure != nil && w.conditions != nil {
+		return w.failure
 	}
-	if len(args) > 2 || !bytes.Equal(w.key, args[1]) || w.failure != nil {
-		return keycmd.ErrSeveralKeys
+	keys, err := keycmd.AddKeys(slices.Clip(w.keys), args[1:]...)
+	if err = cmp.Or(checkKeys(args[1:]), err); err != nil {
+		return err
 	}
-	err := checkKeys(args[1:])
-	if err == nil && w.condition == nil {
-		r := plain(gateway.Get, w.key)
+	if fresh := keys[len(w.keys):]; len(fresh) > 0 {
+		r := plain(gateway.Get, fresh...)
 		r.Outlines, r.MaxValue = true, 1
-		err = c.run(func(r *request) { w.condition = r.Watched(0) }, r)
+		if err := c.run(w.add, r); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		c.out = resp.AppendOK(c.out)
+	c.watched, w.failure, c.out = w, nil, resp.AppendOK(c.out)
+	return nil
+}
+
+// add takes the read of further keys.
+func (w *watched) add(r *request) {
+	for i, key := range r.Keys {
+		key, condition := append([]byte{}, key...), r.Watched(i)
+		if len(w.keys) > 0 {
+			condition.Key = key
+		}
+		w.keys, w.conditions, condition.Next = append(w.keys, key), condition, w.conditions
 	}
-	return err
 }
 
 // noteFailedWatch follows every WATCH that is refused outside a transaction, for any reason.
 func (c *plainSession) noteFailedWatch(args [][]byte, err error) {
-	if c.watched == nil {
-		c.watched = new(watched)
+	c.watched = cmp.Or(c.watched, new(watched))
+	w, known := c.watched, len(c.watched.failed)
+	failed, countless := keycmd.AddKeys(slices.Clip(w.failed), args[1:]...)
+	if w.failure = err; countless != nil || len(args) == 1 || checkKeys(args[1:]) != nil {
+		w.countless = true
+		return
 	}
-	w := c.watched
-	if w.failure = err; len(args) != 2 || !bytes.Equal(w.key, args[1]) {
-		w.key = nil
+	for _, key := range failed[known:] {
+		w.failed = append(w.failed, bytes.Clone(key))
 	}
 }
 
@@ -92,23 +116,23 @@ func (c *plainSession) unwatch([][]byte) error {
 }
 
 // holdTransaction adds one with no WATCH to the run of decisions.
-func (c *plainSession) holdTransaction(o *oneKey) error {
+func (c *plainSession) holdTransaction(o *oneTag) error {
 	command, err := keycmd.EncodeTransaction(nil, o.commands)
 	if err != nil {
 		return err
 	}
-	return c.holdDecision(o.key, command)
+	return c.holdDecision(o.keys[0], command)
 }
 
-func (c *plainSession) execDecision(o *oneKey, w *watched) error {
+func (c *plainSession) execDecision(o *oneTag, w *watched) error {
 	w = cmp.Or(w, &watched{})
 	command, err := keycmd.EncodeTransaction(nil, o.commands)
-	if err = cmp.Or(authorizeUse(c.user.Load(), [][]byte{o.key}, true, true), err); err != nil {
+	if err = cmp.Or(authorizeUse(c.user.Load(), o.keys, true, true), err); err != nil {
 		return err
 	}
-	if w.missed {
+	if w.missed() {
 		c.answer(keycmd.Reply{}.NullArray())
 		return nil
 	}
-	return c.decide(o.key, command, w.condition, c.answer)
+	return c.decide(o.keys, command, w.conditions, c.answer)
 }

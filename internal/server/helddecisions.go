@@ -2,13 +2,13 @@ package server
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // A run of pipelined decisions is one step of its session, so they share their trips and their poll.
@@ -20,9 +20,9 @@ import (
 // heldDecisions is such a run.
 type heldDecisions struct {
 	list []heldDecision
-	// calls has one for each key, and byKey its place there.
+	// calls has one for each key, or command of several. ByTag has the place of the last with each hash tag.
 	calls []sharedCall
-	byKey map[string]int
+	byTag map[string]int
 	// model is the command that the others are like, unless they are mixed.
 	model []byte
 	mixed bool
@@ -37,9 +37,12 @@ type heldDecision struct {
 	after []byte
 }
 
-// sharedCall decides the commands of one key.
+// sharedCall decides the commands of one key, or one command of several.
 type sharedCall struct {
-	key      []byte
+	keys [][]byte
+	// earlier is the place of the call before it with that tag, or -1. One that reaches other keys has the tag to itself.
+	earlier  int
+	reaches  bool
 	commands [][]byte
 	bytes    int
 	request  *request
@@ -51,42 +54,59 @@ type sharedCall struct {
 }
 
 func (c *plainSession) holdDecision(key, command []byte) error {
-	keys := [][]byte{key}
 	// A SET or an EXPIRE has had only its grant to write checked.
-	if err := cmp.Or(checkKeys(keys), authorizeUse(c.user.Load(), keys, true, true)); err != nil {
+	keys, err := c.keysToDecide(key, command)
+	if err != nil {
 		return err
 	}
 	h := &c.held
-	if len(h.reads)+len(h.writes) > 0 || len(h.keys) >= maxHeldKeys || h.bytes+len(command) > maxDecidedTogetherBytes || !h.decisions.takes(key, command) {
+	if len(h.reads)+len(h.writes) > 0 || len(h.keys) >= maxHeldKeys || h.bytes+len(command) > maxDecidedTogetherBytes || !h.decisions.takes(keys, command) {
 		c.runHeld()
 	}
 	c.hold(keys)
-	h.decisions.add(key, command)
+	h.decisions.add(keys, command)
 	h.bytes += len(command)
 	return nil
 }
 
-// find returns the call that has a key, or nil.
-func (d *heldDecisions) find(key []byte) *sharedCall {
-	if len(d.calls) == 1 && bytes.Equal(d.calls[0].key, key) {
-		return &d.calls[0]
+// find returns the place of the call that has just one key, or -1.
+func (d *heldDecisions) find(keys [][]byte) int {
+	for i := d.lastOfTag(keys[0]); i >= 0 && len(keys) == 1; i = d.calls[i].earlier {
+		if call := &d.calls[i]; len(call.keys) == 1 && bytes.Equal(call.keys[0], keys[0]) {
+			return i
+		}
 	}
-	if i, found := d.byKey[string(key)]; found {
-		return &d.calls[i]
-	}
-	return nil
+	return -1
 }
 
-// decides reports whether the run has a decision on a key.
-func (h *held) decides(key []byte) bool { return h.decisions.find(key) != nil }
+// lastOfTag returns the place of the last call with a key's hash tag, or -1. A run of one call needs no map.
+func (d *heldDecisions) lastOfTag(key []byte) int {
+	tag := keyspace.Tag(key)
+	if len(d.calls) == 1 && bytes.Equal(keyspace.Tag(d.calls[0].keys[0]), tag) {
+		return 0
+	}
+	if i, found := d.byTag[string(tag)]; found {
+		return i
+	}
+	return -1
+}
 
-func (d *heldDecisions) takes(key, command []byte) bool {
-	call := d.find(key)
+// decides reports whether the run has a decision on a key alone.
+func (h *held) decides(key []byte) bool { return h.decisions.find([][]byte{key}) >= 0 }
+
+// reaches reports whether a decision may use other keys than its first.
+func reaches(keys [][]byte, command []byte) bool { return len(keys) > 1 || keycmd.HasScript(command) }
+
+func (d *heldDecisions) takes(keys [][]byte, command []byte) bool {
+	own := d.find(keys)
+	if last := d.lastOfTag(keys[0]); last >= 0 && (last != own || d.calls[last].earlier >= 0) && (d.calls[last].reaches || reaches(keys, command)) {
+		return false // it may share a key with another call
+	}
 	switch {
 	case len(d.list) == 0:
 		return true
-	case call == nil:
-	case len(call.commands) >= maxHeld || call.bytes+len(command) > smallBytes:
+	case own < 0:
+	case len(d.calls[own].commands) >= maxHeld || d.calls[own].bytes+len(command) > smallBytes:
 		return false
 	case len(d.calls) == 1 || keycmd.Extends(command):
 		return true
@@ -94,31 +114,31 @@ func (d *heldDecisions) takes(key, command []byte) bool {
 	return !d.mixed && keycmd.Alike(d.model, command)
 }
 
-func (d *heldDecisions) add(key, command []byte) {
-	call := d.find(key)
+func (d *heldDecisions) add(keys [][]byte, command []byte) {
+	own := d.find(keys)
 	switch {
 	case d.model == nil:
 		d.model = command
-	case call != nil && len(d.calls) == 1 && !d.mixed:
+	case own >= 0 && len(d.calls) == 1 && !d.mixed:
 		d.mixed = !keycmd.Extends(command) && !keycmd.Alike(d.model, command)
 	}
-	if call == nil {
-		call = d.addCall(key)
+	if own < 0 {
+		own = d.addCall(keys)
 	}
-	call.commands, call.bytes = append(call.commands, command), call.bytes+len(command)
-	d.list, d.said = append(d.list, heldDecision{command, d.byKey[string(key)], d.said}), nil
+	call := &d.calls[own]
+	call.commands, call.bytes, call.reaches = append(call.commands, command), call.bytes+len(command), call.reaches || reaches(keys, command)
+	d.list, d.said = append(d.list, heldDecision{command, own, d.said}), nil
 }
 
-// addCall spares a run of one key the map, in which its place reads as zero.
-func (d *heldDecisions) addCall(key []byte) *sharedCall {
-	if len(d.calls) == 1 {
-		d.byKey = map[string]int{string(d.calls[0].key): 0}
+func (d *heldDecisions) addCall(keys [][]byte) (place int) {
+	place, d.calls = len(d.calls), append(d.calls, sharedCall{keys: keys, earlier: d.lastOfTag(keys[0])})
+	if place == 1 {
+		d.byTag = map[string]int{string(keyspace.Tag(d.calls[0].keys[0])): 0}
 	}
-	if len(d.calls) > 0 {
-		d.byKey[string(key)] = len(d.calls)
+	if place > 0 {
+		d.byTag[string(keyspace.Tag(keys[0]))] = place
 	}
-	d.calls = append(d.calls, sharedCall{key: key})
-	return &d.calls[len(d.calls)-1]
+	return place
 }
 
 // say gives a reply that needs no node, behind those of any decisions that are held.
@@ -145,7 +165,7 @@ func (c *plainSession) runDecisions() {
 			reply, call.replies = call.replies.Cut()
 			c.answer(reply)
 		} else if err == nil {
-			err = c.decide(call.key, decision.command, nil, c.answer)
+			err = c.decide(call.keys, decision.command, nil, c.answer)
 		}
 		if err != nil {
 			c.failDecision(decision.command, c.plainWriteFailure(err))
@@ -167,6 +187,7 @@ func (c *plainSession) decideSideBySide(calls []sharedCall) {
 	step := make([]*request, len(calls))
 	for i := range calls {
 		step[i] = calls[i].prepare(maxDecidedTogetherBytes / len(calls))
+		step[i].AnyKey = c.mayUseAnyKey()
 	}
 	err := c.step(step...)
 	made := err != nil && slices.ContainsFunc(step, func(r *request) bool { return r.Ready() && r.mayStand() })
@@ -192,7 +213,7 @@ func (c *plainSession) decideSideBySide(calls []sharedCall) {
 
 // prepare returns the call's request, whose reply may have so many bytes.
 func (call *sharedCall) prepare(room int) *request {
-	r := plain(gateway.Decide, call.key)
+	r := plain(gateway.Decide, call.keys...)
 	if r.Value = call.commands[0]; len(call.commands) > 1 {
 		r.buf, _ = keycmd.EncodeTransaction(r.buf, call.commands) // they are far from its limit
 		r.Value = r.buf
@@ -206,9 +227,9 @@ func (call *sharedCall) prepare(room int) *request {
 }
 
 // decide takes a decision as the session's next step, and calls then with its reply.
-func (c *plainSession) decide(key, command []byte, watch *wire.Watch, then func(keycmd.Reply)) error {
-	r := plain(gateway.Decide, key)
-	r.Value, r.Watch = command, watch
+func (c *plainSession) decide(keys [][]byte, command []byte, watch *wire.Watch, then func(keycmd.Reply)) error {
+	r := plain(gateway.Decide, keys...)
+	r.Value, r.Watch, r.AnyKey = command, watch, c.mayUseAnyKey()
 	err := c.step(r)
 	room := r.endReplyRoom()
 	defer c.server.decided.Add(-room)

@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // runMixedReads answers any run of reads from one snapshot if it can, as runReads does GETs.
@@ -29,7 +30,7 @@ func (c *plainSession) runMixedReads() {
 	for i, read := range h.reads {
 		switch first, end := h.span(i); {
 		case together && read.command != nil:
-			call := keycmd.Call{Key: h.keys[first], Command: read.command, Now: c.host.Now()}
+			call := callOn(h.keys[first:end], r.Results[first:end], read.command, c.host.Now())
 			if err := c.inRoom(func(room int) int { return c.answerOutcome(call, stateOf(&r.Results[first]), room) }); err != nil {
 				c.fail(err.Error())
 			}
@@ -88,10 +89,10 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 			c.fail(err.Error())
 		}
 	case read.command != nil:
-		call := keycmd.Call{Key: keys[0], Command: read.command}
+		var now stamp.Time
 		err := c.withValuesInRoom(keys, func(r []gateway.Result, room int) int {
-			call.Now = cmp.Or(call.Now, c.host.Now()) // a script must reply alike when it runs again
-			return c.answerOutcome(call, stateOf(&r[0]), room)
+			now = cmp.Or(now, c.host.Now()) // a script must reply alike when it runs again
+			return c.answerOutcome(callOn(keys, r, read.command, now), stateOf(&r[0]), room)
 		})
 		if err != nil {
 			c.fail(err.Error())

@@ -19,13 +19,13 @@ import (
 // multi is an open transaction. Its sets and deletes become one atomic write, and so do
 // its expiries. That of a key which it does not write repeats the key's value. If one atomic
 // write cannot take those values or their scopes, the transaction is refused.
-// A transaction that only reads is one snapshot. Any other must be a decision, and so keep to one key.
+// A transaction that only reads is one snapshot. Any other must be a decision, and so keep to one hash tag.
 type multi struct {
 	queue       []queued
 	keys, bytes int
-	// decides says that it must run as oneKey has it.
+	// decides says that it must run as oneTag has it.
 	decides bool
-	oneKey  oneKey
+	oneTag  oneTag
 	// spoilt says that a command was refused, so that EXEC must do nothing.
 	spoilt bool
 }
@@ -36,7 +36,7 @@ func (m *multi) held() int {
 	if m == nil {
 		return 0
 	}
-	if bytes := m.bytes + m.oneKey.bytes + m.keys*bytesPerKey; bytes > trivialBytes {
+	if bytes := m.bytes + m.oneTag.bytes + m.keys*bytesPerKey; bytes > trivialBytes {
 		return bytes
 	}
 	return 0
@@ -66,7 +66,7 @@ func (v verb) onlyReads() bool { return v == existsVerb || v == readVerb }
 var (
 	errNestedMulti    = errors.New("ERR MULTI calls can not be nested")
 	errAborted        = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
-	errRetimesDecided = errors.New("ERR a transaction of several keys cannot change the TTL of a decided value; nothing was written")
+	errRetimesDecided = errors.New("ERR a transaction across hash tags cannot change the TTL of a decided value; nothing was written")
 	errLongMulti      = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
 	errLargeExpiries  = fmt.Errorf("ERR with the values whose TTLs it changes, this transaction is over the limit of %d bytes; "+
 		"nothing was written, so split it, or send it as a pipeline without MULTI", keyspace.MaxValueBytes)
@@ -79,7 +79,7 @@ func (c *plainSession) openMulti([][]byte) error {
 	c.say("+OK\r\n")
 	c.multi = new(multi)
 	if w := c.watched; w != nil {
-		c.multi.decides, c.multi.oneKey = true, oneKey{key: w.key, obstacle: w.failure}
+		c.multi.decides, c.multi.oneTag = true, oneTag{keys: slices.Clip(w.keys), obstacle: w.failure}
 	}
 	return nil
 }
@@ -110,10 +110,10 @@ func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 	if err := checkKeys(keysOf(q.changes)); err != nil {
 		return err
 	}
-	m.oneKey.add(q.changes[0].Key, func() ([]byte, error) { return c.server.encodeAny(args) })
+	m.oneTag.add(keysOf(q.changes), func() ([]byte, error) { return c.server.encodeAny(args) })
 	m.decides = m.decides || q.verb == decideVerb || len(m.queue) > 0 && q.verb.onlyReads() != m.queue[0].verb.onlyReads()
-	if m.decides && m.oneKey.obstacle != nil {
-		return m.oneKey.obstacle
+	if m.decides && m.oneTag.obstacle != nil {
+		return m.oneTag.obstacle
 	}
 	m.queue = append(m.queue, q)
 	c.say("+QUEUED\r\n")
@@ -134,8 +134,12 @@ func (cmd *command) queued(args [][]byte) (queued, error) {
 		return queued{}, refusal(strings.ToUpper(cmd.name)+" inside MULTI", onlyKeyCommands)
 	}
 	encoded, err := encodePlain(args)
-	q := queued{verb: readVerb, changes: []gateway.Change{{Key: args[1], Value: encoded}}}
-	if keycmd.Writes(encoded) {
+	if err != nil {
+		return queued{}, err
+	}
+	keys, err := keysNamed(args[1], encoded)
+	q := queueKeys(readVerb, keys)
+	if q.changes[0].Value = encoded; keycmd.Writes(encoded) {
 		q.verb = decideVerb
 	}
 	return q, err
@@ -199,14 +203,14 @@ func (c *plainSession) exec([][]byte) error {
 	case err != nil:
 		return err
 	case m.decides && w == nil:
-		return c.holdTransaction(&m.oneKey)
+		return c.holdTransaction(&m.oneTag)
 	case m.decides:
-		err = c.execDecision(&m.oneKey, w)
+		err = c.execDecision(&m.oneTag, w)
 	case len(m.queue) > 0 && m.queue[0].verb.onlyReads():
 		return c.execReads(m.queue)
 	default:
-		if err = c.execWrites(m.queue); errors.Is(err, errRetimesDecided) && m.oneKey.obstacle == nil {
-			err = c.execDecision(&m.oneKey, nil)
+		if err = c.execWrites(m.queue); errors.Is(err, errRetimesDecided) && m.oneTag.obstacle == nil {
+			err = c.execDecision(&m.oneTag, nil)
 		}
 	}
 	if err != nil {

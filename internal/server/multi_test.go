@@ -112,7 +112,7 @@ func TestADeadlineThatHasPassedDeletesAnAbsentKey(t *testing.T) {
 
 func TestAQueuedScriptCountsAsHeld(t *testing.T) {
 	var m multi
-	m.oneKey.add([]byte("k"), func() ([]byte, error) {
+	m.oneTag.add([][]byte{[]byte("k")}, func() ([]byte, error) {
 		return keycmd.EncodeScript(nil, []byte("return 1"), [][]byte{make([]byte, keycmd.MaxValueBytes)}, false)
 	})
 	if held := m.held(); held < keycmd.MaxValueBytes {

@@ -70,7 +70,7 @@ func TestADecisionHappensOnceForItsID(t *testing.T) {
 		"WP.DO cart T INCR":        "-ERR a write needs ID",
 		"WP.DO cart T ID *":        "-ERR wrong number of arguments",
 		"WP.DO cart T ID * HSET f": "-ERR wrong number of arguments for 'hset'",
-		"WP.DO cart T ID * WHAT":   `-ERR "WHAT" is not a command on one key`,
+		"WP.DO cart T ID * WHAT":   `-ERR "WHAT" is not a command on a key`,
 		"WP.DO cart T ID * EVAL":   "-ERR wrong number of arguments for 'eval'",
 
 		"WP.DO cart T ID * EVAL return(redis.call('HGET',KEYS[1],ARGV[1])) bags": "*[$2]",
@@ -124,15 +124,49 @@ func TestWatchGuardsItsTransaction(t *testing.T) {
 		WATCH other; MULTI; SET @ 0; EXEC; GET @ => +OK; +OK; -ERR; -EXECABORT; $4`)
 }
 
-func TestOnlyReadsOrOnlyBlindWritesMaySpanKeys(t *testing.T) {
+func TestOnlyReadsOrOnlyBlindWritesMaySpanTags(t *testing.T) {
 	converse(start(t), `
-		MULTI; SET @a 1; INCR @b; EXEC => +OK; +QUEUED; -ERR a script, a WATCH, or; -EXECABORT
-		MULTI; INCR @a; DEL @a @b; EXEC => +OK; +QUEUED; -ERR a script, a WATCH, or; -EXECABORT
-		MSETNX @a 1 @b 2; EVAL "return 1" 2 @a @b; EXISTS @a @b => -ERR a script; -ERR a script; :0
+		MULTI; SET @a 1; INCR @b; EXEC => +OK; +QUEUED; -ERR the keys of a script, a WATCH, or; -EXECABORT
+		MULTI; INCR @a; DEL @a @b; EXEC => +OK; +QUEUED; -ERR the keys of a script, a WATCH, or; -EXECABORT
+		MSETNX @a 1 @b 2; EVAL "return 1" 2 @a @b; EXISTS @a @b => -ERR the keys of a script; -ERR the keys of a script; :0
 		MULTI; SADD @a x; INCR @a; EVAL "return redis.call('SCARD', KEYS[1])" 1 @a; EXEC => +OK; +QUEUED; +QUEUED; +QUEUED; *[:1 -WRONGTYPE
-		MULTI; EXPIRE @a 900; SET @b 1; EXEC => +OK; +QUEUED; +QUEUED; -ERR a transaction of several keys
+		MULTI; EXPIRE @a 900; SET @b 1; EXEC => +OK; +QUEUED; +QUEUED; -ERR a transaction across hash tags
 		MULTI; EXPIRE @a 900; PERSIST @a; EXEC => +OK; +QUEUED; +QUEUED; *[:1 :1]
 		MULTI; SMEMBERS @a; GET @b; EXISTS @a @b; EXEC => +OK; +QUEUED; +QUEUED; +QUEUED; *[*[$x] _ :1]`)
+}
+
+func TestKeysOfOneTagAreDecidedTogether(t *testing.T) {
+	many := strings.Repeat(" {@}# 1", keycmd.MaxKeys)
+	for i := range keycmd.MaxKeys {
+		many = strings.Replace(many, "#", fmt.Sprint(i), 1)
+	}
+	converse(start(t), fmt.Sprintf(`
+		HOLDALL {@}a ada 900000 {@}b; HOLDALL {@}c bo 0 {@}b; MGET {@}a {@}b {@}c; PERSIST {@}b => :1; :0; *[$ada $ada _]; :1
+		WATCH {@}a {@}c; WATCH @; MULTI; INCR @; DEL {@}a {@}c; EXEC => +OK; +OK; +OK; +QUEUED; +QUEUED; *[:1 :1]
+		WATCH {@}a {@}c => +OK
+		2 SET {@}c 1 => +OK
+		MULTI; SET {@}a 1; EXEC; EXISTS {@}a => +OK; +QUEUED; _; :0
+		RENAME {@}b {@}d; RENAMENX {@}d {@}c; RENAME {@}b {@}d; RENAME {@}d other => +OK; :0; -ERR no such key; -ERR the keys
+		EVAL_RO "return redis.call('MGET', KEYS[1], KEYS[2])" 2 {@}c {@}d => *[$1 $ada]
+		EVAL_RO "return redis.call('GET', KEYS[1] .. 'c')" 1 {@} => -ERR the script or command must declare
+		EVAL "return redis.call('INCR', KEYS[1] .. 'c')" 1 {@}; INCR {@}c => :2; :3
+		MSETNX %[1]s @ 1; MSETNX %[1]s => -ERR a script, a WATCH, or whatever reads and writes in one step may use up to 16; :1
+		EVAL "for i = 1, 16 do redis.call('DEL', KEYS[1] .. i) end" 1 {@}; EXISTS {@}1 => -ERR a script, a WATCH, or whatever reads and writes in one step may use up to 16; :1
+		EVAL "for i = 1, 2 do redis.call('SET', KEYS[i], ('0'):rep(%[2]d)) end" 2 {@}0 {@}1; STRLEN {@}0 => -ERR the values would add up; :1
+		EVAL "redis.call('SET', ARGV[1] .. KEYS[1], 1)" 1 {@} %[3]q => -ERR a key is reserved`, many, keycmd.MaxValueBytes/2+1, keyspace.ReservedPrefix))
+}
+
+func TestADecisionWithAnIDMayHaveSeveralKeys(t *testing.T) {
+	c, id := start(t).dial(), rawresp.NewID(0)
+	const move = "return {redis.call('DECR', KEYS[1]), redis.call('INCR', KEYS[2])}"
+	for range 2 {
+		if got := afterToken(c.Do("WP.DO", "{7}:from", "new", "ID", id, "WITH", "1", "{7}:to", "EVAL", move)); got != "*[*[:-1 :1]]" {
+			t.Errorf("got %s", got)
+		}
+	}
+	for _, bad := range []string{"WITH", "WITH 1", "WITH 2 a EVAL", "WITH -1 EVAL x", "WITH 1 {7}:to INCR", "WITH 1 other EVAL return", "RENAME other"} {
+		c.Expect("WP.DO {7}:from new ID * "+bad, "-ERR")
+	}
 }
 
 func TestAnOversizedValueFailsOnlyItsOwnCommandOfAPipeline(t *testing.T) {
@@ -145,7 +179,7 @@ func TestScriptsAreKeptByTheirDigests(t *testing.T) {
 		SCRIPT FLUSH; EVALSHA # 0; SCRIPT LOAD "return 1"; SCRIPT EXISTS # x => +OK; -NOSCRIPT; $#; *[:1 :0]
 		INCR @; EVALSHA # 0; EVALSHA # 1 @; EVALSHA_RO # 1 @ => :1; :1; :1; :1
 		EVAL_RO "return redis.call('GET', KEYS[1])" 1 @; EVAL_RO "redis.call('DEL', KEYS[1])" 1 @ => $1; -ERR Write commands are not allowed
-		EVAL "redis.call('DEL', ARGV[1])" 0 @; EVAL "return +" 0; EVAL "" 1; EVAL "" -1 => -ERR a script; -ERR Error compiling; -ERR Number; -ERR Number
+		EVAL "redis.call('DEL', ARGV[1])" 0 @; EVAL "return +" 0; EVAL "" 1; EVAL "" -1 => -ERR the script or command must declare; -ERR Error compiling; -ERR Number; -ERR Number
 		EVAL "redis.call('DEL', KEYS[1]) while true do end" 1 @; GET @ => -ERR the transaction or script has used up; $1`,
 		"#", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"))
 }

@@ -140,7 +140,7 @@ func (c *plainSession) answerQueued(queue []queued, results []gateway.Result, ro
 		for i, rest := 0, results; i < len(queue); i++ {
 			q, needs := &queue[i], 0
 			if q.verb == readVerb {
-				call := keycmd.Call{Key: q.changes[0].Key, Command: q.changes[0].Value, Now: now}
+				call := callOn(keysOf(q.changes), rest, q.changes[0].Value, now)
 				reply, needs = appendOutcome(reply[:0], c.version, call, stateOf(&rest[0]), room)
 			} else {
 				reply = resp.AppendInt(reply[:0], countFound(rest[:len(q.changes)]))

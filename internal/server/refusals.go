@@ -7,7 +7,7 @@ import (
 
 // Why Redis commands that cannot be right here are refused.
 const (
-	twoKeys         = "it reads one key and writes another, but each key is decided by itself"
+	twoKeys         = "write it as a script on keys of one hash tag"
 	onlyKeyCommands = "a transaction takes only commands on keys; pipeline others without it"
 	noFunctions     = "servers keep no libraries; use EVAL"
 	noMessages      = "this is a cache, and carries no messages"
@@ -24,7 +24,7 @@ func refusedCommands() (table []*command) {
 		lastKey int
 		names   string
 	}{
-		{twoKeys, 1, "rename renamenx copy smove lmove rpoplpush sunionstore sinterstore sdiffstore zunionstore zinterstore"},
+		{twoKeys, 1, "copy smove lmove rpoplpush sunionstore sinterstore sdiffstore zunionstore zinterstore"},
 		{noFunctions, 0, "fcall fcall_ro function"},
 		{noMessages, 0, "publish spublish subscribe psubscribe ssubscribe"},
 		{noFlush, 0, "flushall flushdb"},

@@ -54,13 +54,14 @@ func (s *Server) encodeAny(args [][]byte) ([]byte, error) {
 		return encodePlain(args)
 	}
 	keys, err := scriptKeys(args)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(keys) > 1:
-		return nil, keycmd.ErrSeveralKeys
 	}
-	return s.encodeScript(nil, args[0], slices.Concat(args[1:2], args[3+len(keys):]))
+	script, err := s.encodeScript(nil, args[0], slices.Concat(args[1:2], args[3+len(keys):]))
+	if err != nil || len(keys) <= 1 {
+		return script, err
+	}
+	return keycmd.On(nil, keys, script)
 }
 
 func (c *plainSession) eval(args [][]byte) error {
@@ -74,6 +75,9 @@ func (c *plainSession) eval(args [][]byte) error {
 		call := keycmd.Call{Command: command, Now: c.host.Now()}
 		return c.inRoom(func(room int) int { return c.answerOutcome(call, keycmd.State{}, room) })
 	case !keycmd.Writes(command):
+		if keys, err = keycmd.AddKeys(nil, keys...); err != nil {
+			return err
+		}
 		return c.holdRead(keys, heldRead{command: command})
 	}
 	return c.holdDecision(keys[0], command)

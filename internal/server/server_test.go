@@ -120,7 +120,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"GET " + strings.Repeat("k", 4097):           "-ERR a key of 4097 bytes is over the limit",
 		"MGET" + strings.Repeat(" k", 4097):          "-ERR 4097 keys are over the limit",
 		"SET k v NX XX":                              "-ERR syntax error",
-		"RENAME j k":                                 "-ERR RENAME is not supported: it reads one key and writes",
+		"COPY j k":                                   "-ERR COPY is not supported: write it as a script",
 		"CLIENT TRACKING ON":                         "-ERR client-side caching is not supported",
 		"no\r\n+OK":                                  `-ERR unknown command 'no\r\n+OK'`,
 	} {
@@ -341,8 +341,8 @@ func TestStartingNodeAndFullNodeSaySo(t *testing.T) {
 
 func TestRefusedTransactionRunsNothing(t *testing.T) {
 	c := start(t).dial()
-	c.Send("MULTI\nSET k v\nSCAN 0\nRENAME k j\nEXEC\n")
-	for _, want := range []string{"+OK", "+QUEUED", "-ERR SCAN inside MULTI is not supported", "-ERR RENAME is not supported", "-EXECABORT"} {
+	c.Send("MULTI\nSET k v\nSCAN 0\nCOPY k j\nEXEC\n")
+	for _, want := range []string{"+OK", "+QUEUED", "-ERR SCAN inside MULTI is not supported", "-ERR COPY is not supported", "-EXECABORT"} {
 		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, want) {
 			t.Errorf("got %q; want %q", got, want)
 		}

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -148,7 +149,9 @@ func TestRandomCommandsOnOneKeyMatchValkeys(t *testing.T) {
 	for _, spec := range keycmd.Specs() {
 		unused[strings.ToUpper(spec.Name)] = true
 	}
-	delete(unused, "PUT") // Valkey has none
+	for _, name := range []string{"PUT", "HOLDALL", "RENAME", "RENAMENX"} { // Valkey lacks two, and the others take two keys
+		delete(unused, name)
+	}
 	for round := range 1000 {
 		var runner keycmd.Runner
 		var state keycmd.State
@@ -199,6 +202,61 @@ func TestRandomPipelinesMatchValkeys(t *testing.T) {
 			}
 			compared++
 		}
+	}
+}
+
+// onSeveral returns a command on some of a tag's keys.
+func (g *generator) onSeveral(keys []string) []string {
+	if g.IntN(2) == 0 {
+		for {
+			words := g.command(g.pick(keys))
+			if !slices.Contains(strings.Fields("SMEMBERS SPOP SSCAN TTL PTTL EXPIRETIME PEXPIRETIME EXPIREAT"), words[0]) && (words[0] != "SET" || len(words) == 3) {
+				return words
+			}
+		}
+	}
+	words := g.expand(g.pick([]string{"RENAME @ @", "RENAMENX @ @", "DEL @ +@", "EXISTS @ +@", "MGET @ +@", "MSET @ word @ number", "MSETNX @ word @ word"}))
+	for i, word := range words {
+		if word == "@" {
+			words[i] = g.pick(keys)
+		}
+	}
+	return words
+}
+
+// Each round's commands are on keys of two tags, which are made side by side: alone, in transactions and in scripts.
+func TestRandomCommandsOnSeveralKeysMatchValkeys(t *testing.T) {
+	cluster, valkey, g := devtest.Start(t, devtest.Options{Nodes: 4, NoRace: true}), startValkey(t), newGenerator(3)
+	const wanted, script = 10000, "return redis.pcall(unpack(ARGV))"
+	for round, compared := 0, 0; compared < wanted; round++ {
+		if round == wanted/10 {
+			t.Fatalf("so many commands timed out that only %d were compared", compared)
+		}
+		var story [][]string
+		for range 60 {
+			tag := fmt.Sprint(round, g.pick([]string{"x", "y"}))
+			keys := []string{tag, "{" + tag + "}a", "b{" + tag + "}"}
+			switch words := g.onSeveral(keys); g.IntN(6) {
+			case 0:
+				story = append(story, []string{g.pick([]string{"WATCH", "EXISTS"}), keys[1], keys[0]}, []string{"MULTI"}, words, g.onSeveral(keys), []string{"EXEC"})
+			case 1:
+				declared := keys[:1+g.IntN(len(keys))]
+				story = append(story, slices.Concat([]string{"EVAL", script, strconv.Itoa(len(declared))}, declared, words))
+			default:
+				story = append(story, words)
+			}
+		}
+		c := resptest.Dial(t, cluster.Node([]string{"us-east-1", "us-east-4"}[round%2]).Addr)
+		ours, theirs := pipeline(t, c, story), pipeline(t, valkey, story)
+		if c.Close(); slices.ContainsFunc(ours, func(reply resp.Value) bool { return timedOut.Match(reply.Text) }) {
+			continue
+		}
+		for i := range story {
+			if got, want := withoutLuasWords(ours[i]), withoutLuasWords(theirs[i]); got != want {
+				t.Fatalf("the last of %q\n gave %q\n want %q", story[max(i-9, 0):i+1], got, want)
+			}
+		}
+		compared += len(story)
 	}
 }
 

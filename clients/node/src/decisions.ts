@@ -1,7 +1,7 @@
 import { WaypointError } from "./errors.js";
 import type { MessageId } from "./message.js";
 import type { Argument, Reply } from "./resp.js";
-import { checkedTtl, checkValue, expiry } from "./words.js";
+import { checkedTtl, checkKey, checkValue, expiry } from "./words.js";
 
 export interface WriteOptions {
   /** The key expires after this long; by default, never. */
@@ -40,7 +40,7 @@ export abstract class Decisions {
   /** `do` for a command that only reads. Like `get`, it is answered in this region, and reflects the session's past. */
   abstract read(key: string, command: readonly Argument[]): Promise<Reply>;
 
-  /** Runs a Lua script as one decision. It may use only this key, which is KEYS[1]. */
+  /** Runs a Lua script as one decision. Its KEYS[1] is this key, and it may use others of that hash tag. */
   async eval(key: string, script: string, args: readonly Argument[] = [], options?: IdOptions): Promise<Reply> {
     return this.do(key, ["EVAL", script, ...listOf(args)], options);
   }
@@ -48,6 +48,18 @@ export abstract class Decisions {
   /** Stores a value unless the key has one, and tells whether it did. Of callers in any regions, only one succeeds. */
   async setIfAbsent(key: string, value: Text, options?: SetOptions): Promise<boolean> {
     return (await this.#set(key, value, ["NX"], options)) !== null;
+  }
+
+  /**
+   * `setIfAbsent` for up to 16 keys of one hash tag, such as "{BA117}:12A" and "{BA117}:12B". It stores the value in all
+   * of them or in none, and no reader sees some without the others. Release each with `compareAndDel`.
+   */
+  async holdAll(keys: readonly string[], value: Text, options: SetOptions = {}): Promise<boolean> {
+    const [[first, ...others], [, ttlMs = 0]] = [listOf(keys), expiry(options)];
+    if (first === undefined) throw new WaypointError("INVALID", "there are no keys to hold");
+    others.forEach(checkKey);
+    checkValue(value);
+    return (await this.do(first, ["HOLDALL", value, ttlMs, ...others], options)) === 1;
   }
 
   /** Stores a value if the key has one, and tells whether it did. */

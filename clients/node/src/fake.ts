@@ -5,7 +5,7 @@ import { Client } from "./client.js";
 import { ID_LIFE_MS } from "./clock.js";
 import { INCR_WITH_TTL } from "./decisions.js";
 import { WaypointError } from "./errors.js";
-import { runCommand, type State, wrongType } from "./fakecommands.js";
+import { checkOneTag, runCommand, type State, wrongType } from "./fakecommands.js";
 import { GROUP_PREFIX } from "./group.js";
 import { STANDBY_LAG_MS } from "./load.js";
 import { MAX_CLUSTERS, openHomes } from "./home.js";
@@ -171,12 +171,14 @@ class Model implements Backend {
     const [reply, place] = this.#receipts.get(id) ?? this.#decide(key, words);
     if (id) this.#receipts.set(id, [reply, place]);
     const last = this.writes[place];
-    if (place >= first) Object.assign(last!, { decided: true, message: from?.[0], step: Number(from?.[1]) });
+    const made = (1n << BigInt(this.writes.length)) - (1n << BigInt(first));
+    for (const write of this.writes.slice(first)) Object.assign(write, { decided: true, message: from?.[0], step: Number(from?.[1]), past: past | (read?.past ?? 0n) | made });
     if (last) last.past ??= past | (read?.past ?? 0n) | (1n << BigInt(place));
     return [this.#tokenOf(past | (last?.past ?? 0n)), reply];
   }
 
   #decide(key: string, [name, ...args]: Argument[]): [reply: Reply, place: number] {
+    if (String(name).toUpperCase() === "HOLDALL") return this.#holdAll([key, ...args.slice(2).map(String)], args[0]!, args[1]!);
     const place = this.#newest(key, EVERY_WRITE);
     const state = this.#state(place);
     const call = (...command: Argument[]) => runCommand(state, command, true);
@@ -186,6 +188,15 @@ class Model implements Backend {
     const write = this.#newWrite(key, typeof value === "string" ? Buffer.from(value, "latin1") : undefined, ["PX", ttlMs]);
     if (value && typeof value === "object") write.collection = value;
     return [reply, this.writes.push(write) - 1];
+  }
+
+  #holdAll(keys: string[], value: Argument, ttlMs: Argument): [reply: Reply, place: number] {
+    const different = [...new Set(keys)];
+    checkOneTag(different);
+    const held = different.map((key) => this.#newest(key, EVERY_WRITE)).find((place) => this.#state(place).value !== null);
+    if (held !== undefined) return [0, held];
+    for (const key of different) this.#decide(key, ["SET", value, ...(Number(ttlMs) ? ["PX", ttlMs] : [])]);
+    return [1, this.writes.length - 1];
   }
 
   #script(source: string): Script {

@@ -16,6 +16,12 @@ const OK = Symbol("OK");
 const refusal = (text: string) => new WaypointError("ERR", text);
 export const wrongType = () => new WaypointError("WRONGTYPE", "Operation against a key holding the wrong kind of value");
 
+/** Refuses different keys that no one decision may have. */
+export function checkOneTag(keys: readonly string[]): void {
+  const tags = new Set(keys.map((key) => /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key));
+  if (tags.size > 1 || keys.length > 16) throw refusal("a decision may use up to 16 keys, which must have one hash tag");
+}
+
 function text({ value }: State): string | null {
   if (value !== null && typeof value !== "string") throw wrongType();
   return value;

@@ -54,6 +54,7 @@ function typedCall(cache: Handle, name: string, key: string, args: string[], opt
     read: () => cache.read(key, args),
     eval: () => cache.eval(key, a, args.slice(1), options),
     setIfAbsent: () => cache.setIfAbsent(key, a, options),
+    holdAll: () => cache.holdAll([key, ...args.slice(1)], a, options),
     setIfPresent: () => cache.setIfPresent(key, a, options),
     getOrSet: () => cache.getOrSet(key, a, options),
     compareAndSet: () => cache.compareAndSet(key, a, b, options),

@@ -96,13 +96,16 @@ def fake() -> Fake:
 def typed_call(client: Client | AsyncClient, step: Step) -> Any:
     name = re.sub("(?=[A-Z])", "_", step["value"].replace("Del", "Delete").replace("All", "all")).lower()
     args, named = step["args"], {"ttl": step["ttlMs"] / 1000, "write_id": write_id(step)}
-    if name == "hset":
+    key = step["key"]
+    if name == "holdall":
+        name, key, args = "hold_all", [key, *args[1:]], args[:1]
+    elif name == "hset":
         args = [dict(zip(args[::2], args[1::2], strict=True))]
     elif name == "expire" and args:
         named["when"] = args.pop().replace("Ttl", "_ttl")
     elif name.endswith("incr"):
         args[-1] = int(args[-1])
-    return getattr(client, name)(step["key"], *args, **{option: value for option, value in named.items() if value})
+    return getattr(client, name)(key, *args, **{option: value for option, value in named.items() if value})
 
 
 def show_result(result: Any) -> str:

@@ -31,6 +31,11 @@ func TestDecisionsFromAfarSeeAnAtomicWriteThatTheirHomeHasAcknowledged(t *testin
 	for name, op := range map[string]func(*world) gateway.Op{
 		"plain":      func(*world) gateway.Op { return plainDecision("DECR") },
 		"with an ID": func(w *world) gateway.Op { return w.seatDecision("DECR") },
+		"through another key": func(w *world) gateway.Op {
+			op := (&caller{w: w}).onBoth(twinOf(seat), []string{"INCR"}, seat, []string{"DECR"})
+			op.Due = 0
+			return op
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{4, 3}, homed(func(p *plan) { p.wan[0][1], p.wan[1][0] = 110*ms, 110*ms }), func(w *world) {
@@ -45,7 +50,7 @@ func TestDecisionsFromAfarSeeAnAtomicWriteThatTheirHomeHasAcknowledged(t *testin
 				}
 				writer.submit(&write)
 				w.stepUntil("the write", func() bool { return acknowledged })
-				if answer := w.attempt(far, op(w)); answer.Err != nil || keycmd.Reply(answer.Results[0].Value).Value().Int != 99 {
+				if answer := w.attempt(far, op(w)); answer.Err != nil || w.lastReply(answer).Value().Int != 99 {
 					w.failf("wrong reply: %v, %v", answer.Results, answer.Err)
 				}
 			})

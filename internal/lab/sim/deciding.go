@@ -23,10 +23,12 @@ import (
 type deciding struct {
 	callers    []*caller
 	ledgerKeys [][]byte
-	ledgers    oracle.Ledgers
-	mixed      []*mixedKey
-	locks      []*lock
-	regional   *regional
+	// twinned says which are kept in two keys; see decidingseveral.go.
+	twinned  [oracle.MaxLedgers]bool
+	ledgers  oracle.Ledgers
+	mixed    []*mixedKey
+	locks    []*lock
+	regional *regional
 	// answered has appends with IDs that were answered, to be sent once more at the end.
 	answered []*errand
 	// eager says that the operator resumes decisions as soon as they halt, and does not wait for the end.
@@ -83,7 +85,7 @@ func (w *world) planDecisions() {
 	}
 	name := func(kind string, i int) []byte { return fmt.Appendf(nil, "%s%d:%d", kind, i, w.IntN(1000)) }
 	for i := range 1 + w.IntN(oracle.MaxLedgers) {
-		w.ledgerKeys = append(w.ledgerKeys, name("ledger", i))
+		w.ledgerKeys, w.twinned[i] = append(w.ledgerKeys, name("ledger", i)), w.percent(40)
 	}
 	for i := range w.IntN(maxMixedKeys + 1) {
 		w.mixed = append(w.mixed, w.newMixedKey(i, name("mixed", i)))
@@ -196,10 +198,10 @@ func (c *caller) appendTo(ledger int) int {
 	w := c.w
 	number, tag := w.ledgers.Issue(ledger, c.lengths)
 	least, past := w.ledgers.Told(ledger), c.lengths
-	e := &errand{what: "append " + tag, op: c.decision(w.ledgerKeys[ledger], keycmd.Command("APPEND", tag))}
+	e := &errand{what: "append " + tag, op: c.appending(ledger, tag)}
 	e.judge = func(op *gateway.Op) {
 		w.count("decisions checked")
-		w.judgeLedger(e, w.ledgers.Appended(number, int(keycmd.Reply(op.Results[0].Value).Value().Int), least, &past))
+		w.judgeLedger(e, w.ledgers.Appended(number, int(w.lastReply(op).Value().Int), least, &past))
 		if !op.Plain && !w.healed {
 			w.answered = append(w.answered, e)
 		}
@@ -214,15 +216,17 @@ func (c *caller) appendTo(ledger int) int {
 func (c *caller) readLedger(ledger int, decided bool) {
 	w := c.w
 	least, sent, past := 0, c.lengths, c.lengths
-	e := &errand{what: "read", op: gateway.Op{Keys: [][]byte{w.ledgerKeys[ledger]}, Plain: w.percent(w.plain)}}
+	keys := w.keysOfLedger(ledger)
+	e := &errand{what: "read", op: gateway.Op{Keys: keys[:1+w.IntN(len(keys))], Plain: w.percent(w.plain)}}
 	if decided {
-		e.what, e.op = "decided read", c.decision(w.ledgerKeys[ledger], keycmd.Command("GET"))
+		e.what, e.op = "decided read", c.decision(keys[0], keycmd.Command("GET"))
 	}
 	if decided || e.op.Plain && len(w.nodes) == 1 {
 		least = w.ledgers.Told(ledger)
 	}
 	e.judge = func(op *gateway.Op) {
 		w.count("reads of decided keys checked")
+		w.judgeTwins(op)
 		value := op.Results[0].Value
 		if decided {
 			value = keycmd.Reply(value).Value().Text

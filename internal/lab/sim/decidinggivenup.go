@@ -2,7 +2,6 @@ package sim
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
-	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -19,8 +18,9 @@ func (c *caller) giveUpAppend(ledger int) {
 	number, tag := w.ledgers.Issue(ledger, c.lengths)
 	now, lease := w.now+w.offset, w.spread(2*ms, 60*ms)
 	e := &errand{what: "append that is given up " + tag, judge: func(*gateway.Op) { w.count("decisions made after they were given up") }}
+	asked := c.appending(ledger, tag)
 	e.op = gateway.Op{
-		Kind: gateway.Decide, Keys: [][]byte{w.ledgerKeys[ledger]}, Value: keycmd.Command("APPEND", tag),
+		Kind: asked.Kind, Keys: asked.Keys, Value: asked.Value, AnyKey: asked.AnyKey,
 		Token: c.token, ID: stamp.Version{Time: now, Rand: w.Uint64()}, Due: now + lease,
 	}
 	for range 2 {

@@ -126,7 +126,9 @@ func (w *world) judgeDecisions() {
 		if err != nil {
 			w.failf("%v: at the end", err)
 		}
-		w.awaitValue(key, value)
+		if w.awaitValue(key, value); w.twinned[ledger] && !lossy {
+			w.awaitValue(twinOf(key), value)
+		}
 	}
 	for _, k := range w.mixed {
 		if !lossy {

@@ -26,7 +26,7 @@ type mixedKey struct {
 	index int
 	name  []byte
 	// The shares of its calls, in percent.
-	blind, messages, atomic, fills, retimes, watches, ttls int
+	blind, messages, atomic, fills, retimes, watches, ttls, several int
 	// A key that gets neither blind writes, messages nor fills may get one of these; see decidinglate.go.
 	deletes, delayed int
 	delaying         bool
@@ -59,7 +59,7 @@ func (w *world) newMixedKey(index int, name []byte) *mixedKey {
 	some := func(share int) int { return pick(w.dice, 0, share) }
 	k := &mixedKey{
 		index: index, name: name, blind: pick(w.dice, 0, 10, 30), atomic: some(50), fills: some(20), retimes: some(15),
-		messages: some(25), watches: some(15), ttls: some(60), lastValue: "0",
+		messages: some(25), watches: some(15), ttls: some(60), several: some(50), lastValue: "0",
 	}
 	if w.percent(25) {
 		k.blind, k.messages, k.fills, k.atomic = 0, 0, 0, 0
@@ -172,16 +172,22 @@ func (c *caller) decideMixed(k *mixedKey, read *gateway.Op) {
 	w := c.w
 	words := w.someCommand(k)
 	e := &errand{op: c.decision(k.name, keycmd.Command(words...))}
+	if w.percent(k.several) {
+		e.op = c.onBoth(twinOf(k.name), []string{"INCR"}, k.name, words)
+	}
 	call := k.begin(c, oracle.Decided, e.op.Plain, words...)
 	if read != nil {
 		e.op.Watch, call.Watched = read.Watched(0), &keycmd.State{Found: read.Results[0].Found, Value: read.Results[0].Value}
+		if !bytes.Equal(e.op.Keys[0], k.name) {
+			e.op.Watch.Key, e.op.Keys = k.name, append(e.op.Keys[:1], k.name)
+		}
 	}
 	e.judge = func(op *gateway.Op) {
 		w.count("decisions checked")
 		if read != nil && op.Results[0].Found {
 			w.count("watches that held")
 		}
-		w.noteReply(e, call, op.Results[0].Value)
+		w.noteReply(e, call, w.lastReply(op))
 	}
 	if e.op.Plain {
 		e.refused = func(op *gateway.Op) {

@@ -146,6 +146,7 @@ func (w *world) noteHomes(table *topology.Scopes) {
 	for _, key := range w.decidedKeys() {
 		w.homes[string(key)] |= 1 << table.HomeOf(key, w.control.current).Region
 		w.freed[string(key)] = w.freed[string(key)] || !table.IsHomed(key, w.control.current)
+		w.homes[string(twinOf(key))], w.freed[string(twinOf(key))] = w.homes[string(key)], w.freed[string(key)]
 	}
 	for k := range w.keys {
 		if r, homed := table.WrittenIn(w.keys[k].name); homed {

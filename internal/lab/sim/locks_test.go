@@ -9,6 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The home keeps writing a note and then counting it. The note's replicas in the far region hear of the floor late.
@@ -82,6 +83,42 @@ func TestEachRegionCountsByItselfThroughACut(t *testing.T) {
 			if polls := m.node.Status().Counters.Polls; polls != 0 {
 				w.failf("%v made %d polls", m, polls)
 			}
+		}
+	})
+}
+
+// The two results of each decision have stamps a microsecond apart. Views are taken at every time around them.
+func TestDecisionsOnSeveralKeysShowTogetherAtEveryView(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, homed(asItIs), func(w *world) {
+		c, keys := &caller{w: w}, [][]byte{seat, twinOf(seat)}
+		for round := range 4 {
+			op := c.onBoth(keys[0], []string{"INCR"}, keys[1], []string{"INCR"})
+			op.Due = 0
+			both := w.insist(w.regions[0][0], op)
+			var reads []*gateway.Op
+			left := 0
+			for _, m := range []*machine{w.regions[0][1], w.regions[1][1]} {
+				for before := range stamp.Time(6) {
+					view := both.Token
+					view.Cut[0] -= before
+					for _, read := range []*gateway.Op{{Keys: keys}, {Keys: keys[:1]}, {Keys: keys[1:]}, {Keys: keys, Plain: true, Exact: &view.Cut}} {
+						read.Token, read.Done = view, func(*gateway.Op) { left-- }
+						left, reads = left+1, append(reads, read)
+						m.submit(read)
+					}
+				}
+			}
+			w.stepUntil("the reads", func() bool { return left == 0 })
+			for _, read := range reads {
+				if read.Err != nil {
+					continue
+				}
+				w.judgeTwins(read)
+				if string(read.Results[0].Value) == fmt.Sprint(round+1) && read.Exact == nil && read.Token.Cut[0] < both.Token.Cut[0] {
+					w.failf("part of a decision: a reader of %s does not depend on all of it", read.Keys)
+				}
+			}
+			w.runFor(100 * ms)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // batch is a proposal in the making.
@@ -92,95 +93,147 @@ func (d *Decider) hasRoom(b *batch, c *call) bool {
 
 // consider runs a call, refuses it or finds its receipt. It reports false if the call must wait.
 func (d *Decider) consider(c *call, b *batch) (taken bool) {
-	key, scopes := c.key(), d.Env.Scopes
-	rule := scopes.HomeOf(key, d.Env.Map)
-	if rule.Region != d.home || scopes.Of(key) != d.Regions || scopes.Fences(key) || !c.Retimes && !d.Env.TakesDecisions(key) {
-		d.refuse(c, wire.Raise)
+	switch cell, taken := d.admit(c, c.key(), b, true); {
+	case cell == nil:
+		return taken
+	case !c.counts():
+		return d.run(c, cell, b)
+	case cell.dates.Together != (stamp.Version{}): // an ordinary tombstone could show without the other keys
+		return false
+	default:
+		d.considerDelete(c, cell, b)
 		return true
 	}
+}
+
+func (d *Decider) isHomeOf(key []byte, c *call) bool {
+	scopes := d.Env.Scopes
+	return scopes.HomeOf(key, d.Env.Map).Region == d.home && scopes.Of(key) == d.Regions && !scopes.Fences(key) && (c.Retimes || d.Env.TakesDecisions(key))
+}
+
+// admit returns the cell of a key that a call may now use. Otherwise taken is as from consider.
+// Looked says that the key is among those of the call's gateway.
+func (d *Decider) admit(c *call, key []byte, b *batch, looked bool) (_ *cell, taken bool) {
+	if !d.isHomeOf(key, c) {
+		d.refuse(c, wire.Raise)
+		return nil, true
+	}
+	rule := d.Env.Scopes.HomeOf(key, d.Env.Map)
 	title := d.titleTo(&rule, b)
 	switch {
 	case title.halted:
 		d.refuseHalted(c, title.awaits)
-		return true
+		return nil, true
 	case !title.clear || rule.Mode == topology.Homed && rule.Fence > b.Fenced:
-		return false
+		return nil, false
 	case c.writes && c.name.Time < max(b.Time-d.Env.Tuning.Grace, title.firstID):
 		d.refuse(c, wire.TooOld)
-		return true
+		return nil, true
 	}
 	if _, known := d.index.find(c.name, d.span()); known && c.writes {
-		return d.repeats(c)
+		return nil, d.repeats(c)
 	}
 	if d.lapsed(c, b.Time) {
-		return true
+		return nil, true
 	}
 	d.reflected = c.past
 	if d.reflected[d.home] = c.Reflects; !d.Replica.Reflects(&d.reflected) {
-		return false
+		return nil, false
 	}
 	cell := d.cellOf(key, b, title.lostAt)
 	if cell == nil {
-		return false
+		return nil, false
 	}
 	if ahead := max(c.now, cell.now, c.Date.Time-aboveToken, c.name.Time-nodeview.MaxLead) - b.Time; ahead > 0 && !c.counts() {
 		if ahead > d.Env.Tuning.WriteWait/4 {
 			d.hold(c)
 		}
-		return false
+		return nil, false
 	}
-	if cell.marked && !c.MarksResolved {
-		again := d.newRefusal(c, wire.Raise)
-		again.Past[d.home] = b.Time
-		d.end(c, again)
-		return true
+	if cell.marked && (!c.MarksResolved || !looked) {
+		d.sendBackFor(c, key, b)
+		return nil, true
 	}
 	if c.undoesLaterWrite(cell, b.Time) {
 		d.refuse(c, wire.Outdated)
-		return true
+		return nil, true
 	}
-	if c.counts() {
-		d.considerDelete(c, cell, b)
-	} else {
-		d.run(c, cell, b)
-	}
-	return true
+	return cell, false
 }
 
-// run adds a call to the batch, unless there is no room for its result.
-func (d *Decider) run(c *call, cell *cell, b *batch) {
-	holds := c.Watch == nil || d.holds(c.Watch, cell, b)
-	next, changed := cell.state, false
+// run adds a call to the batch, unless there is no room for its results. It reports false if the call must wait.
+func (d *Decider) run(c *call, own *cell, b *batch) (taken bool) {
+	watched, holds, ready, taken := d.watchesHold(c, own, b)
+	if !ready {
+		return taken
+	}
+	var effects []keycmd.Effect
 	if c.reply = c.reply[:0]; holds {
-		c.reply, next, changed = d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time}, cell.state)
-		b.work += d.Commands.Work() + d.Commands.Preparing()
-		cell.unsure = cell.unsure || !changed && d.Commands.Deleted() // a fill may be on its way
+		d.running = running{call: c, batch: b}
+		reply, _, _ := d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time, Other: d.other}, own.state)
+		if b.work += d.Commands.Work() + d.Commands.Preparing(); d.running.stopped {
+			return d.running.taken
+		}
+		c.reply, effects = reply, d.Commands.Effects()
 	}
 	if c.lacksRoomFor(len(c.reply)) {
 		b.work, b.sentBack = b.work+len(c.reply), sentBack{bytes.Clone(c.data), len(c.reply)}
 		d.askForRoom(c, len(c.reply))
-		return
+		return true
 	}
-	if c.writes && !d.addReceipt(c, cell, &next, changed, b) {
-		return
+	if old, next, changed := d.weightiest(own, effects); c.writes && !d.addReceipt(c, own, old, next, changed, b) {
+		return true
 	}
-	if changed = changed || keycmd.IsDelete(c.command()) && len(c.reply) > 0; changed || cell.unsure {
-		b.addResult(cell)
+	for i := range effects {
+		d.apply(&effects[i], c, len(effects) > 1 || len(watched) > 1, b)
 	}
-	if changed {
-		if !keycmd.IsCopy(c.command()) { // that was made long ago, and must lose to every write that it crosses
-			d.redate(cell, &next, c, b)
-		}
-		b.bytes += len(next.Value) - len(cell.state.Value)
-		cell.become(next)
+	for _, cell := range watched {
+		b.dependOn(cell)
 	}
 	b.Unused = false
-	b.addCall(c, cell)
+	b.addCall(c, own)
+	return true
 }
 
-// addReceipt has the batch keep the reply of a call that leaves its cell in a state. It reports false if it has refused the call.
-func (d *Decider) addReceipt(c *call, cell *cell, next *keycmd.State, changed bool, b *batch) bool {
-	kept, outcome := d.receiptFor(c, &cell.state, next, changed, b)
+// weightiest returns the change that a call's room is judged by: the first that frees nothing, if there is one.
+func (d *Decider) weightiest(own *cell, effects []keycmd.Effect) (old, next *keycmd.State, changed bool) {
+	old, next = &own.state, &own.state
+	for i := range effects {
+		if e := &effects[i]; e.Changed && (!changed || frees(old, next)) {
+			old, next, changed = &d.cells[string(e.Key)].state, &e.Next, true
+		}
+	}
+	return old, next, changed
+}
+
+// apply has the batch take what a call has made of a key, which is one of several or not.
+func (d *Decider) apply(e *keycmd.Effect, c *call, several bool, b *batch) {
+	cell := d.cells[string(e.Key)]
+	cell.unsure = cell.unsure || !e.Changed && e.Deleted // a fill may be on its way
+	if b.dependOn(cell); !e.Changed && !keycmd.IsDelete(c.command()) {
+		return
+	}
+	b.addResult(cell)
+	if !keycmd.IsCopy(c.command()) { // that was made long ago, and must lose to every write that it crosses
+		d.redate(cell, e, c, b)
+	}
+	if several {
+		cell.dates.Together = d.together(b)
+	}
+	b.bytes += len(e.Next.Value) - len(cell.state.Value)
+	cell.become(e.Next)
+}
+
+// dependOn follows a call's use of a cell.
+func (b *batch) dependOn(c *cell) {
+	if b.Past.Merge(&c.past); c.unsure {
+		b.addResult(c)
+	}
+}
+
+// addReceipt has the batch keep the reply of a call of a cell, given its weightiest change. It reports false if it has refused the call.
+func (d *Decider) addReceipt(c *call, cell *cell, old, next *keycmd.State, changed bool, b *batch) bool {
+	kept, outcome := d.receiptFor(c, old, next, changed, b)
 	if outcome != wire.OK {
 		d.refuse(c, outcome)
 		return false

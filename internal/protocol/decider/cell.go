@@ -76,7 +76,7 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 	}
 
 	c.base, c.retimed, c.dates = mvcc.Record{Version: base.Version, Expires: base.Expires}, mvcc.RetimedBy(&base), mvcc.DatesOf(&base)
-	if c.row {
+	if c.dates.Together = (stamp.Version{}); c.row {
 		c.base.Flags, c.base.Type, c.base.History = base.Flags, base.Type, bytes.Clone(base.History)
 	}
 	if !c.state.Found {

@@ -49,6 +49,9 @@ type Decider struct {
 	cells     map[string]*cell
 	buffer    []byte
 	reply     wire.Reply
+	running   running
+	// other is otherKey, bound once.
+	other func(key []byte) (keycmd.State, error)
 }
 
 // Config is what a Decider is made from.
@@ -64,10 +67,12 @@ type Config struct {
 // New returns a Decider that has no claim.
 func New(cfg Config) *Decider {
 	home := cfg.Env.Self.Region()
-	return &Decider{
+	d := &Decider{
 		Config: cfg, home: home, claimKey: reservedKey(claimClass, home), proposalKey: ProposalKeys[home],
 		crossings: map[string]*crossing{}, cells: map[string]*cell{},
 	}
+	d.other = d.otherKey
+	return d
 }
 
 // Stop sends the calls in hand elsewhere, and forgets everything.
@@ -80,6 +85,7 @@ func (d *Decider) Stop() {
 		d.refuse(c, wire.Undecided)
 	}
 	*d = *New(d.Config)
+	d.other = d.otherKey
 }
 
 // Busy reports whether a peer's report could give Answer or Step something to do.

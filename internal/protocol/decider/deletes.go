@@ -41,7 +41,7 @@ func (d *Decider) considerDelete(c *call, cell *cell, b *batch) {
 	if c.reply = c.reply[:0]; found {
 		c.reply = c.reply.Int(1)
 	}
-	if !d.addReceipt(c, cell, &keycmd.State{}, found, b) {
+	if !d.addReceipt(c, cell, &cell.state, &keycmd.State{}, found, b) {
 		return
 	}
 	if top.Less(version) {

@@ -1,5 +1,5 @@
-// Package decider runs commands on single keys, linearizably and once for each ID. Every replica
-// has a [Decider], and those of a key's home region decide its calls.
+// Package decider runs commands on a key, or on a few of one hash tag, linearizably and once for each ID.
+// Every replica has a [Decider], and those of a key's home region decide its calls.
 //
 // It is built from ordinary writes of reserved keys, which peers store without looking into them.
 // To collect an entry is to wait for one peer's report that includes it, and to hold all that
@@ -33,6 +33,7 @@
 //	what it needs of its replica     replica
 //	claim, propose and publish       decider, turn
 //	one batch                        batch, cell, watch, result
+//	calls on several keys            several
 //	a result among other writes      place, crossing
 //	calls and their answers          call, answers
 //	finding a receipt                index

@@ -124,6 +124,7 @@ func (*member) SettledThrough() stamp.Time             { return 0 }
 func (*member) LostAt() stamp.Time                     { return 0 }
 func (*member) Full() bool                             { return false }
 func (*member) Forgot() bool                           { return false }
+func (*member) Mix([]byte)                             {}
 func (*member) Evicts() bool                           { return false }
 func (m *member) Patience() stamp.Time                 { return stamp.Time(m.group.IntN(4000)) }
 

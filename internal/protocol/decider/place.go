@@ -64,13 +64,14 @@ func (c *call) date(b *batch) stamp.Version {
 	return stamp.Version{Time: max(b.Time, c.now+aboveToken), Rand: c.name.Rand}
 }
 
-// redate notes that a call has changed a cell to a state. One that only finds it wanting gets no date, and so beats no write.
-func (d *Decider) redate(cell *cell, next *keycmd.State, c *call, b *batch) {
+// redate notes that a call has changed a cell. One that only finds it wanting gets no date, and so beats no write.
+func (d *Decider) redate(cell *cell, e *keycmd.Effect, c *call, b *batch) {
+	next := &e.Next
 	last, sent := &cell.dates.Made, max(cell.lastSent(), min(c.name.Time, b.Time))
 	if cell.state.Found && next.Found && !next.Replaced {
 		last = &cell.dates.Retimed
 	}
-	if !d.Commands.KeptTTL() || next.Deadline != cell.state.Deadline {
+	if e.Deleted || e.Retimed || next.Deadline != cell.state.Deadline {
 		cell.dates.Source = stamp.Version{}
 	}
 	if !next.Found || !cell.state.Found {

@@ -23,6 +23,8 @@ type Replica interface {
 
 	// Log copies a write to the replica's own log, and returns its position.
 	Log(key []byte, record mvcc.Record, deps stamp.Vector) uint64
+	// Mix does for a key that is about to be written what a gateway does for those that it knows; see package mixed.
+	Mix(key []byte)
 	// CloseLogged has the group close the time of all that was logged, so that no reader waits for it.
 	CloseLogged()
 	// Collected returns how far that log has been collected.

@@ -53,7 +53,7 @@ var kinds = [kindCount]struct {
 	Sync:      {blank[barrier], 0},
 	Pin:       {blank[pin], 0},
 	Stamp:     {blank[stamping], 0},
-	Decide:    {blank[decide], writes | oneKey | undated},
+	Decide:    {blank[decide], writes | someKeys | undated},
 	Freeze:    {blank[freeze], 0},
 	tallying:  {blank[polling], 0},
 	finishing: {blank[finisher], 0},

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -25,9 +27,13 @@ type decide struct {
 	write
 	// command is nil in an Expire, until that finds a decided record.
 	command []byte
-	// looks says that it reads its key, and applied is the last atomic write that it has sent there.
-	looks   bool
-	applied mvcc.Mark
+	// looks says that it reads its keys, and applied is the last atomic write that it has sent to one, appliedTo.
+	looks     bool
+	applied   mvcc.Mark
+	appliedTo []byte
+	// declared is how many Keys it came with. The home has named any others, which its script came to, and the last as undeclared.
+	declared   int
+	undeclared []byte
 	// named has such a time, which its token takes on once the floor has.
 	named stamp.Vector
 	// unsure says that a copy from an earlier round may yet be decided.
@@ -53,7 +59,12 @@ func (op *Op) Watched(i int) *wire.Watch {
 func (r *Result) Copied() bool { return r.Found && r.Type != table.String && !r.Version.Less(r.date) }
 
 func (c *decide) check(g *Gateway) error {
-	c.command = c.Value
+	c.command, c.declared = c.Value, len(c.Keys)
+	if len(c.Keys) > 1 {
+		if _, err := keycmd.AddKeys(nil, c.Keys...); err != nil {
+			return err
+		}
+	}
 	return c.write.check(g)
 }
 
@@ -127,11 +138,12 @@ func (c *decide) takeToken() {
 // gateway may be paused, and a finisher would come later than a call may wait.
 func (c *decide) applyFound(g *Gateway) {
 	a := c.unapplied
-	if a == nil || a.mark == c.applied || a.changes[0].Withheld != 0 {
+	if a == nil || a.mark == c.applied && bytes.Equal(a.changes[0].Key, c.appliedTo) || a.changes[0].Withheld != 0 {
 		return
 	}
 	change := &a.changes[0]
-	change.Key, change.Value, c.applied = bytes.Clone(c.Keys[0]), bytes.Clone(change.Value), a.mark
+	change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
+	c.applied, c.appliedTo = a.mark, change.Key
 	g.apply(a, c.Token, c.Op)
 }
 
@@ -143,13 +155,29 @@ func (c *decide) retake(g *Gateway) {
 	if c.past != (stamp.Vector{}) && c.named == (stamp.Vector{}) && g.isDecidedElsewhere(c.Op) {
 		c.named, c.deadline = c.past, max(c.deadline, g.env.Mono+2*g.writeWait(c.Op))
 	}
+	if key := c.undeclared; key != nil && !slices.ContainsFunc(c.Keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
+		if len(c.Keys) >= 2*keycmd.MaxKeys { // its script names new ones each time
+			c.Keys = c.Keys[:c.declared]
+		}
+		c.Keys = append(slices.Clip(c.Keys), key)
+	}
 	c.looks, c.unsure = true, c.unsure || c.parts[0].out > 1
 	c.beginAgain(errNotDecided)
+}
+
+// noteUndeclared follows a reply that sends a decision back, and may name a key that it has to read.
+func (op *Op) noteUndeclared(m *wire.Reply) {
+	if c, decides := op.command.(*decide); decides && op.decides() && len(m.Values) == 1 && m.Values[0].Withheld == 0 {
+		c.undeclared = append([]byte{}, m.Values[0].Bytes...)
+	}
 }
 
 // end keeps a refusal from promising that nothing was done, if that is not sure.
 func (c *decide) end(g *Gateway, err error) error {
 	g.endAwaitingClient(c.Op)
+	if c.Kind == Decide {
+		c.Keys, c.Results = c.Keys[:c.declared], c.Results[:min(len(c.Results), 1)]
+	}
 	if c.unsure && err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrLost) {
 		return errUnacked
 	}
@@ -176,8 +204,11 @@ func (c *decide) send(g *Gateway) {
 	args.Record = mvcc.Record{Version: cmp.Or(c.ID, c.version), Value: c.command}
 	args.Decision = wire.Decision{
 		Reflects: c.Token.Cut[c.decidedIn], MarksResolved: c.looks && (c.named != stamp.Vector{} || !g.isDecidedElsewhere(c.Op)),
-		Fresh: c.Plain && c.decidedIn == g.home, Date: c.date(), Watch: c.Watch,
-		Unnamed: c.lacksID(), MaxReply: c.maxReply(), Retimes: c.Kind == Expire,
+		Fresh: c.Plain && c.decidedIn == g.home && len(c.Keys) <= max(c.declared, 1), Date: c.date(), Watch: c.Watch,
+		Unnamed: c.lacksID(), MaxReply: c.maxReply(), Retimes: c.Kind == Expire, AnyKey: c.AnyKey,
+	}
+	if c.parts[0].end = 1; c.Kind == Decide {
+		args.Decision.Looked = slices.Clone(c.Keys[c.declared:]) // a replica of this node may keep it
 	}
 	if !c.lacksID() && !c.FixedVersion {
 		args.Decision.Wanted, args.Decision.AfterPause = max(c.versionByID().Time, args.Resent), g.waitedInPause(c.Op)

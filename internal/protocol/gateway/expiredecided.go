@@ -12,7 +12,7 @@ import (
 
 // Only a key's home may change the TTL of a decided value. So an Expire that finds one goes on as a decision.
 
-var errRetimesDecided = errors.New("ERR a transaction of several keys cannot change the TTL of a counter, a collection or a value that was set on a condition; nothing was written")
+var errRetimesDecided = errors.New("ERR a transaction across hash tags cannot change the TTL of a counter, a collection or a value that was set on a condition; nothing was written")
 
 // decideInstead follows that read.
 func (c *expire) decideInstead(g *Gateway) {

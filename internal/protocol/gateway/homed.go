@@ -17,8 +17,8 @@ import (
 // written together with homed ones go along.
 
 var (
-	// ErrAcrossHomes refuses an atomic write that no one region may make.
-	ErrAcrossHomes = errors.New("ERR the keys of one atomic write must have the same home or none, and these are homed in different regions; nothing was written")
+	// ErrAcrossHomes refuses an atomic write or a decision that no one region may make.
+	ErrAcrossHomes = errors.New("ERR the keys of one atomic write or decision must have the same home or none, and these are homed in different regions; nothing was written")
 	// ErrFree refuses a decision on a free key. The error that wraps it says how to give the key a home.
 	ErrFree = errors.New("ERR this command is a decision, and its key has no home; nothing was done")
 
@@ -60,7 +60,7 @@ func (g *Gateway) findHome(op *Op) error {
 func (g *Gateway) refuseForHomes(op *Op) bool {
 	var err error
 	if op.Kind == Decide {
-		err = g.checkHomed(op.Keys[0])
+		err = g.checkOneHome(op.Keys)
 	} else if op.is(writes|forWrites) && g.env.Scopes.HasHomes() {
 		err = g.findHome(op)
 	}
@@ -86,6 +86,19 @@ func (g *Gateway) refuseForHomes(op *Op) bool {
 func (g *Gateway) isHomedAbroad(key []byte) bool {
 	r, homed := g.env.Scopes.WrittenIn(key)
 	return homed && r != g.home
+}
+
+// checkOneHome refuses a decision that no one region may make.
+func (g *Gateway) checkOneHome(keys [][]byte) error {
+	for i, key := range keys {
+		if err := g.checkHomed(key); err != nil {
+			return err
+		}
+		if table, m := g.env.Scopes, g.env.Map; i > 0 && table.HomeOf(key, m).Region != table.HomeOf(keys[0], m).Region {
+			return ErrAcrossHomes
+		}
+	}
+	return nil
 }
 
 // checkHomed refuses a decision on a free key.

@@ -206,6 +206,7 @@ func (l *look) overlay(g *Gateway) {
 			l.past.Raise(g.home, max(record.Expires, l.request.Cut[g.home]))
 		}
 		if l.is(writes) {
+			change.Key = l.Keys[m.Key]
 			l.unapplied = &atomicWrite{mark: m.Mark, changes: []Change{change}}
 		}
 		if result.Found && change.Withheld != 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrAcrossScopes refuses an atomic write whose commit record would take a value out of its regions.
-var ErrAcrossScopes = errors.New("ERR the keys of one atomic write must be kept in the same regions, and these are in different scopes; nothing was written")
+var ErrAcrossScopes = errors.New("ERR the keys of one atomic write or decision must be kept in the same regions, and these are in different scopes; nothing was written")
 
 var errScopesUnsure = fmt.Errorf("%w the keys seem to be in different scopes, but this node may have missed a change; nothing was written", ErrTryAgain)
 

@@ -7,13 +7,7 @@ import (
 
 // The node keeps the invariant of package mixed: its journal and links get each prefix ahead of all that follows.
 
-func (n *gatewayNetwork) Mix(p mixed.Prefix) { n.mix(p) }
-
-func (n *core) mix(prefixes ...mixed.Prefix) {
-	known := n.env.Mixed.Len()
-	n.env.Mixed.Add(prefixes...)
-	n.putMixed(&n.env.Journal, known)
-}
+func (n *gatewayNetwork) Mix(p mixed.Prefix) { n.env.Mix(p) }
 
 // putMixed writes the prefixes that a reader lacks, who has the first so many.
 func (n *core) putMixed(to *wire.Writer, known int) {

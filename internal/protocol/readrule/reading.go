@@ -112,8 +112,9 @@ func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Requ
 func (rd *Reading) Show(hash uint64, key []byte) *Key {
 	k, reply := &rd.key, &rd.Reply
 	k.Entry = rd.keys.Show(hash, key, &rd.View, &k.Record, &rd.entry)
+	found := !mvcc.Decided(&k.Record) || rd.showTogether(hash, key)
 	rd.dependOnKey(hash, key)
-	if rd.req.Verb == wire.Snapshot {
+	if rd.req.Verb == wire.Snapshot && found {
 		rd.keys.KeepHidden(hash, key, &k.Record, &rd.View, &reply.Until)
 	}
 	if (Sight{rd.Now, rd.st.HidesBelow, &rd.req.Read}).Show(&k.Value, key, &k.Record) {

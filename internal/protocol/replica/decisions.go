@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/decider"
+	"github.com/waypoint-cache/waypoint/internal/protocol/mixed"
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -138,6 +139,20 @@ func (s *decisions) Log(key []byte, record mvcc.Record, deps stamp.Vector) uint6
 	e.Own(key, record.Value)
 	s.group.coordinate(e)
 	return e.Seq
+}
+
+func (s *decisions) Mix(key []byte) {
+	if !s.env.Mixed.Has(key) {
+		s.env.Mix(mixed.PrefixOf(key))
+	}
+}
+
+// Mix adds to the node's mixed prefixes, and journals those that are new. Each link gets them ahead of its next message.
+func (e *Env) Mix(prefixes ...mixed.Prefix) {
+	known := e.Mixed.Len()
+	if e.Mixed.Add(prefixes...); known < e.Mixed.Len() {
+		e.Journal.Put(0, &wire.Mixed{Prefixes: e.Mixed.Since(known)})
+	}
 }
 
 func (s *decisions) CloseLogged() { s.group.raiseClosed(min(s.journal.lastFrom, s.env.Present())) }

@@ -16,7 +16,7 @@ func init() {
 			globals[name] = func(m *machine) lua.LValue { return m.wrap(f) }
 		}
 	}
-	for name, library := range map[string]map[string]function{"table": tableLibrary, "bit": bitLibrary, "cmsgpack": msgpackLibrary} {
+	for name, library := range map[string]map[string]function{"table": tableLibrary, "bit": bitLibrary, "cmsgpack": msgpackLibrary, "struct": structLibrary} {
 		globals[name] = func(m *machine) lua.LValue { return m.define(m.NewTable(), library) }
 	}
 	globals["string"] = func(m *machine) lua.LValue { return m.openStrings() }

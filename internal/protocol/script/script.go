@@ -1,4 +1,4 @@
-// Package script runs Redis's Lua 5.1 scripts on one key, under a limit of work.
+// Package script runs Redis's Lua 5.1 scripts on the keys of one hash tag, under a limit of work.
 //
 // The parser, compiler and virtual machine are gopher-lua's. They have no limits of their own, so
 // everything that takes time or memory is made to pay for it first, in keycmd's units of about a
@@ -7,7 +7,7 @@
 //   - Each instruction pays when the machine asks its context whether to stop.
 //   - An operator whose cost depends on its operands is rewritten as a call that pays: see rewrite and operators.
 //   - The libraries are this package's own, and pay as they go: base, tables, strings, pattern, format, numbers,
-//     redis, cjson and cmsgpack. None reaches a file, a process, the network or a clock.
+//     redis, cjson, cmsgpack and struct. None reaches a file, a process, the network or a clock.
 //
 // Nothing outlasts a run: each has a new machine, with globals and libraries of its own. Runs share
 // only compiled programs, which no Lua value refers to.

@@ -81,8 +81,8 @@ func TestARunawayScriptIsStoppedAndChangesNothing(t *testing.T) {
 
 func TestARefusedScriptChangesNothing(t *testing.T) {
 	for source, want := range map[string]string{
-		`pcall(redis.pcall, "SET", "other", 1)`:           "only one key",
-		`redis.call("DEL", KEYS[1], "other")`:             "only one key",
+		`pcall(redis.pcall, "SET", "other", 1)`:           "one hash tag",
+		`redis.call("DEL", KEYS[1], "other")`:             "one hash tag",
 		`redis.pcall("APPEND", KEYS[1], ("x"):rep(2^20))`: "over the limit of 1048576",
 		`return ("x"):rep(3e6)`:                           "reply would be over",
 		`local t = {} t[1] = t return t`:                  "nested",

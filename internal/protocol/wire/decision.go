@@ -13,6 +13,9 @@ type Watch struct {
 	Version, Retimed stamp.Version
 	// Settled is how far the replica had settled each region's writes, if it found no record or a settled one.
 	Settled stamp.Vector
+	// Key is nil for the decision's own. Next, unless nil, is a further condition.
+	Key  []byte
+	Next *Watch
 }
 
 // Decision has the rest of a DecideStep. Its Record has the call's ID for a version and its
@@ -45,6 +48,9 @@ type Decision struct {
 	Retimes bool
 	// RisesUntil is the time up to which a delete may take a higher version, to beat a write that it finds.
 	RisesUntil stamp.Time
+	// AnyKey says that its caller may use every key. Looked has those that the gateway has read besides the ones that the command names.
+	AnyKey bool
+	Looked [][]byte
 }
 
 // What it reads is the caller's to keep.
@@ -56,17 +62,39 @@ func (m *Decision) walk(c *codec) {
 	c.time(&m.Wanted)
 	c.time(&m.RisesUntil)
 	c.version(&m.Date)
-	if c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &m.AfterPause, &m.Retimes, &watches); !watches {
-		m.Watch = nil
-		return
-	}
+	c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &m.AfterPause, &m.Retimes, &m.AnyKey, &watches)
 	if c.reading {
-		m.Watch = new(Watch)
+		m.Watch, m.Looked = nil, nil
 	}
-	c.flags(&m.Watch.Found, &m.Watch.Evicted)
-	c.version(&m.Watch.Version)
-	c.version(&m.Watch.Retimed)
-	c.vector(&m.Watch.Settled)
+	sized(c, &m.Looked)
+	for i := range m.Looked {
+		c.keptKey(&m.Looked[i])
+	}
+	for at := &m.Watch; watches && !c.bad; at = &(*at).Next {
+		if c.reading {
+			*at = new(Watch)
+		}
+		watches = (*at).walk(c)
+	}
+}
+
+// walk reports whether another follows.
+func (w *Watch) walk(c *codec) (more bool) {
+	named, more := w.Key != nil, w.Next != nil
+	if c.flags(&w.Found, &w.Evicted, &named, &more); named {
+		c.keptKey(&w.Key)
+	}
+	c.version(&w.Version)
+	c.version(&w.Retimed)
+	c.vector(&w.Settled)
+	return more
+}
+
+// keptKey walks a key that the reader may keep.
+func (c *codec) keptKey(key *[]byte) {
+	if c.bytes(key, keyspace.MaxKeyBytes); c.reading {
+		*key = append([]byte{}, *key...)
+	}
 }
 
 // Proposal is one batch of a shard's decisions in one region; see package decider. It is also the form

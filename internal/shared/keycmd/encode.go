@@ -14,6 +14,7 @@ const (
 	codeTransaction = 255 - iota
 	codeScript
 	codeReadOnlyScript
+	codeOn
 )
 
 // ErrLargeCommand refuses one of over MaxCommandBytes.
@@ -24,7 +25,7 @@ var ErrLargeCommand = fmt.Errorf("ERR the arguments are too large: this command'
 func Encode(dst []byte, name []byte, args [][]byte) ([]byte, error) {
 	spec := Find(name)
 	if spec == nil {
-		return dst, fmt.Errorf("ERR %.64q is not a command on one key; docs/reference/commands.md lists those", name)
+		return dst, fmt.Errorf("ERR %.64q is not a command on a key; docs/reference/commands.md lists those", name)
 	}
 	return spec.Encode(dst, args)
 }
@@ -63,6 +64,7 @@ func Command(words ...string) []byte {
 
 // Writes reports whether an encoded command may change its key.
 func Writes(command []byte) bool {
+	command = inner(command)
 	return len(command) > 0 && command[0] != codeReadOnlyScript && (int(command[0]) >= len(specs) || specs[command[0]].Writes)
 }
 

@@ -1,10 +1,11 @@
-// Package keycmd is Redis's commands on one key, as pure functions of that key's state.
+// Package keycmd is Redis's commands on a key, or on a few of one hash tag, as pure functions of their states.
 //
 // The server that takes a command checks it with Encode. Whoever holds the key then gives
 // those bytes, the key's State and the time to a Runner, and gets the next State and a
 // Reply. The same inputs always give the same outputs.
 //
 //	commands and their bytes   table, encode, transaction, script, kin
+//	several keys               several
 //	replies                    reply
 //	any type                   keys, lifetime
 //	strings                    strings, numbers
@@ -89,6 +90,8 @@ type Call struct {
 	Key, Command []byte
 	// Now says whether a value has expired, and a new TTL counts from it.
 	Now stamp.Time
+	// Other, unless nil, returns the state of another key of the same tag. Its error breaks the call.
+	Other func(key []byte) (State, error)
 }
 
 // These read as Redis's do, because clients and their users look for the words.
@@ -111,7 +114,10 @@ var (
 type Runner struct {
 	Scripts Interpreter
 
-	call    Call
+	call Call
+	// effects has the keys that it has used. State and the three flags are those of the one at.
+	effects []Effect
+	at      int
 	state   State
 	changed bool
 	deleted bool
@@ -126,26 +132,25 @@ type Runner struct {
 	preparing int
 }
 
-// Run appends the command's reply to dst, and returns the key's next state. A failure is a reply
-// too. It changes nothing, except that, as in Redis, the other commands of a transaction stand.
+// Run appends the command's reply to dst, and returns the key's next state; Effects has those of any others. A failure is
+// a reply too. It changes nothing, except that, as in Redis, the other commands of a transaction stand.
 func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, changed bool) {
-	if !s.Found || s.Deadline != 0 && s.Deadline <= call.Now {
-		s = State{}
-	}
-	s.Replaced = false
+	s = s.at(call.Now)
+	clear(r.effects)
+	r.effects, r.at = append(r.effects[:0], Effect{Key: call.Key, before: s}), 0
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
 	r.preparing, r.retimed = 0, false
 	r.runOne(call.Command)
 	if len(r.out)-len(dst) > MaxReplyBytes {
 		r.broken = errLargeReply
 	}
-	reply, next, changed = r.out, r.state, r.changed
-	if r.broken != nil {
-		reply, next, changed = reply[:len(dst)].Error(r.broken.Error()), s, false
+	r.endKeys()
+	if reply = r.out; r.broken != nil {
+		reply = reply[:len(dst)].Error(r.broken.Error())
 	}
 	clear(r.sources)
 	r.call, r.state, r.out, r.sources = Call{}, State{}, nil, r.sources[:0]
-	return reply, next, changed
+	return reply, r.effects[0].Next, r.effects[0].Changed
 }
 
 // Work estimates how many nanoseconds the last Run took.
@@ -154,20 +159,21 @@ func (r *Runner) Work() int { return r.work }
 // Preparing estimates how many more it took to compile its scripts, and set them up.
 func (r *Runner) Preparing() int { return r.preparing }
 
-// Deleted reports whether the last Run deleted its key, even one that had no value and so did not change.
-func (r *Runner) Deleted() bool { return r.deleted && r.broken == nil }
-
-// KeptTTL reports whether the last Run left its key's TTL alone. One that replaces no TTL by none has not.
-func (r *Runner) KeptTTL() bool { return !r.deleted && !r.retimed || r.broken != nil }
-
 // runOne runs a transaction, a script, or a command of the table.
 func (r *Runner) runOne(command []byte) {
-	if len(command) > 0 && command[0] == codeTransaction {
+	keys, command := unwrap(command)
+	key := r.call.Key
+	if keys != nil {
+		key = keys[0]
+	}
+	switch {
+	case !r.turnTo(key):
+		return
+	case len(command) > 0 && command[0] == codeTransaction:
 		r.transaction(command[1:])
 		return
-	}
-	if len(command) > 0 && (command[0] == codeScript || command[0] == codeReadOnlyScript) {
-		r.script(command[1:], command[0] == codeReadOnlyScript)
+	case RunsScript(command):
+		r.script(keys, command[1:], command[0] == codeReadOnlyScript)
 		return
 	}
 	spec, args := decode(command, r.words[:0])

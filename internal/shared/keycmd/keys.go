@@ -9,8 +9,6 @@ import (
 
 // Commands on a key of any type.
 
-func (r *Runner) exists([][]byte) error { return r.replyBool(r.state.Found) }
-
 func (r *Runner) keyType([][]byte) error {
 	name := "none"
 	if r.state.Found {
@@ -18,11 +16,6 @@ func (r *Runner) keyType([][]byte) error {
 	}
 	r.out = r.out.Status(name)
 	return nil
-}
-
-func (r *Runner) del([][]byte) error {
-	defer r.remove()
-	return r.replyBool(r.state.Found)
 }
 
 func lapse(unit stamp.Time, left bool) handler {

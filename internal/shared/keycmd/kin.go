@@ -10,7 +10,7 @@ import (
 // that its fellow is done. Those that count, add to a hash or a set, or give a TTL are all of one kind. Any other,
 // which may take or release a lock or feed a queue, is alike only to itself: the same command, script or transaction.
 func Alike(a, b []byte) bool {
-	switch {
+	switch a, b = inner(a), inner(b); {
 	case accumulates(a):
 		return accumulates(b)
 	case len(a) == 0 || len(b) == 0 || a[0] != b[0]:

@@ -5,7 +5,7 @@ import "slices"
 // OnlyFrees reports whether an encoded command can only read, delete or shorten a value, or change its TTL.
 // Nobody can tell that of a script.
 func OnlyFrees(command []byte) bool {
-	switch {
+	switch command = inner(command); {
 	case !Writes(command):
 		return true
 	case command[0] == codeTransaction:

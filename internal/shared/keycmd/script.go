@@ -12,7 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// An Interpreter runs scripts, which reach their key by Script.Call.
+// An Interpreter runs scripts, which reach their keys by Script.Call.
 type Interpreter interface {
 	// Run appends the script's reply. An error is the reply instead, and undoes the script's changes.
 	Run(dst Reply, script Script) (Reply, error)
@@ -21,15 +21,12 @@ type Interpreter interface {
 // Script is one run of a script.
 type Script struct {
 	Source []byte
-	// Keys holds the script's key, if it has one.
+	// Keys are those that the script declares.
 	Keys, Args [][]byte
 
 	runner   *Runner
 	readOnly bool
 }
-
-// ErrSeveralKeys refuses a script or transaction that would have to decide on more than one key.
-var ErrSeveralKeys = errors.New("ERR a script, a WATCH, or whatever reads and writes in one step may use only one key, which a script must declare; keep what changes together in one hash; nothing was changed")
 
 // EncodeScript appends a command that runs a script. In a Call with a nil Key, it has no key.
 func EncodeScript(dst, source []byte, args [][]byte, readOnly bool) ([]byte, error) {
@@ -42,10 +39,16 @@ func EncodeScript(dst, source []byte, args [][]byte, readOnly bool) ([]byte, err
 
 // RunsScript reports whether an encoded command is a script.
 func RunsScript(command []byte) bool {
+	command = inner(command)
 	return len(command) > 0 && (command[0] == codeScript || command[0] == codeReadOnlyScript)
 }
 
-func (r *Runner) script(body []byte, readOnly bool) {
+// HasScript is RunsScript, for a transaction's commands too.
+func HasScript(command []byte) bool {
+	return !each(command, func(*Spec, [][]byte) bool { return true })
+}
+
+func (r *Runner) script(keys [][]byte, body []byte, readOnly bool) {
 	items, ok := splitItems(append(make([][]byte, 0, 8), r.call.Key), body)
 	switch {
 	case !ok || len(items) < 2:
@@ -56,8 +59,8 @@ func (r *Runner) script(body []byte, readOnly bool) {
 		return
 	}
 	s := Script{Keys: items[:1], Source: items[1], Args: items[2:], runner: r, readOnly: readOnly}
-	if r.call.Key == nil {
-		s.Keys = nil
+	if keys != nil || r.call.Key == nil {
+		s.Keys = keys
 	}
 	// Any of a transaction's scripts may need compiling. The first is free, so that a long one has its whole limit.
 	if !slices.ContainsFunc(r.sources, func(source []byte) bool { return bytes.Equal(source, s.Source) }) {
@@ -104,13 +107,13 @@ func (s *Script) Call(dst Reply, words [][]byte) (Reply, error) {
 		seconds, micros := int64(s.Now()/stamp.Second), int64(s.Now()%stamp.Second)
 		return dst.Array(2).Bulk(strconv.AppendInt(nil, seconds, 10)).Bulk(strconv.AppendInt(nil, micros, 10)), nil
 	case spec == nil:
-		return dst.Error(fmt.Sprintf("ERR Unknown command called from script: %.64q is not a command on one key", words[0])), nil
-	case spec.Variadic() && len(words) > spec.Arity:
-		return dst, ErrSeveralKeys
+		return dst.Error(fmt.Sprintf("ERR Unknown command called from script: %.64q is not a command on a key", words[0])), nil
 	case !spec.takes(len(words) - 2):
 		return dst.Error("ERR Wrong number of args calling command from script"), nil
-	case len(s.Keys) == 0 || !bytes.Equal(words[1], s.Keys[0]):
-		return dst, ErrSeveralKeys
+	case len(s.Keys) == 0:
+		return dst, ErrUndeclared
+	case !r.turnTo(words[1]):
+		return dst, r.broken
 	case s.readOnly && spec.Writes:
 		return dst.Error("ERR Write commands are not allowed from read-only scripts."), nil
 	}

@@ -12,11 +12,6 @@ import (
 
 func (r *Runner) get([][]byte) error { return r.replyText(r.state.Value, r.state.Found) }
 
-func (r *Runner) mget([][]byte) error {
-	r.out = r.out.Array(1)
-	return r.replyText(r.state.Value, r.state.Found && r.state.Type == String)
-}
-
 func (r *Runner) strlen([][]byte) error { return r.replyInt(len(r.state.Value)) }
 
 func (r *Runner) getRange(args [][]byte) error {

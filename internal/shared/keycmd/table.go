@@ -15,6 +15,8 @@ type Spec struct {
 	// run appends the reply, or returns an error before it has changed anything.
 	run  handler
 	code byte
+	// Unless keyStep is zero, its arguments have further keys, so far apart from keysFrom on.
+	keysFrom, keyStep int
 }
 
 // A handler's arguments are those after the key.
@@ -33,31 +35,40 @@ func reader(on Type, name string, arity int, run handler) *Spec {
 	return s
 }
 
-func writer(on Type, name string, arity int, run handler) { reader(on, name, arity, run).Writes = true }
+func writer(on Type, name string, arity int, run handler) *Spec {
+	s := reader(on, name, arity, run)
+	s.Writes = true
+	return s
+}
+
+func (s *Spec) withKeys(from, step int) { s.keysFrom, s.keyStep = from, step }
 
 // A command's place here is its code, so a change of order changes the peer protocol.
 func init() {
-	reader(anyType, "exists", 2, (*Runner).exists)
+	reader(anyType, "exists", -2, (*Runner).exists).withKeys(0, 1)
 	reader(anyType, "type", 2, (*Runner).keyType)
 	reader(anyType, "ttl", 2, lapse(stamp.Second, true))
 	reader(anyType, "pttl", 2, lapse(stamp.Millisecond, true))
 	reader(anyType, "expiretime", 2, lapse(stamp.Second, false))
 	reader(anyType, "pexpiretime", 2, lapse(stamp.Millisecond, false))
-	writer(anyType, "del", 2, (*Runner).del)
-	writer(anyType, "unlink", 2, (*Runner).del)
+	writer(anyType, "del", -2, (*Runner).del).withKeys(0, 1)
+	writer(anyType, "unlink", -2, (*Runner).del).withKeys(0, 1)
+	writer(anyType, "rename", 3, rename(false)).withKeys(0, 1)
+	writer(anyType, "renamenx", 3, rename(true)).withKeys(0, 1)
 	writer(anyType, "persist", 2, (*Runner).persist)
 	for _, name := range []string{"expire", "pexpire", "expireat", "pexpireat"} {
 		writer(anyType, name, -3, expire(name))
 	}
 
 	reader(String, "get", 2, (*Runner).get)
-	reader(anyType, "mget", 2, (*Runner).mget)
+	reader(anyType, "mget", -2, (*Runner).mget).withKeys(0, 1)
 	reader(String, "strlen", 2, (*Runner).strlen)
 	reader(String, "getrange", 4, (*Runner).getRange)
 	writer(anyType, "set", -3, (*Runner).set)
-	writer(anyType, "mset", 3, (*Runner).set)
+	writer(anyType, "mset", -3, (*Runner).mset).withKeys(1, 2)
 	writer(anyType, "setnx", 3, (*Runner).setNX)
-	writer(anyType, "msetnx", 3, (*Runner).setNX)
+	writer(anyType, "msetnx", -3, (*Runner).msetNX).withKeys(1, 2)
+	writer(anyType, "holdall", -4, (*Runner).holdAll).withKeys(2, 1)
 	writer(anyType, "setex", 4, setWithTTL("setex", stamp.Second))
 	writer(anyType, "psetex", 4, setWithTTL("psetex", stamp.Millisecond))
 	writer(String, "getset", 3, (*Runner).getSet)
@@ -150,13 +161,6 @@ func Find(name []byte) *Spec {
 }
 
 // takes reports whether so many arguments may follow the key.
-func (s *Spec) takes(args int) bool { return args+2 == s.Arity || s.Arity < 0 && args+2 >= -s.Arity }
-
-// Variadic reports whether Redis's command of this name takes more keys than the one here.
-func (s *Spec) Variadic() bool {
-	switch s.Name {
-	case "exists", "del", "unlink", "mget", "mset", "msetnx":
-		return true
-	}
-	return false
+func (s *Spec) takes(args int) bool {
+	return args+2 == s.Arity || s.Arity < 0 && args+2 >= -s.Arity && (s.keyStep < 2 || args%2 == 1)
 }

@@ -7,7 +7,7 @@ import "slices"
 func UndoesNothing(command []byte, found bool) bool {
 	return !Writes(command) || each(command, func(spec *Spec, args [][]byte) bool {
 		switch spec.Name {
-		case "append", "lpush", "rpush", "lpushx", "rpushx", "setnx", "msetnx":
+		case "append", "lpush", "rpush", "lpushx", "rpushx", "setnx", "msetnx", "holdall":
 			return found
 		case "set":
 			o, _ := ParseSetOptions(args[1:])
@@ -27,7 +27,7 @@ func (s *Spec) counts() bool {
 
 // each reports whether a command, or every one of a transaction, passes a test. No script does.
 func each(command []byte, passes func(*Spec, [][]byte) bool) bool {
-	if len(command) > 0 && command[0] == codeTransaction {
+	if command = inner(command); len(command) > 0 && command[0] == codeTransaction {
 		commands, ok := splitItems(nil, command[1:])
 		return ok && !slices.ContainsFunc(commands, func(one []byte) bool { return !each(one, passes) })
 	}
@@ -35,9 +35,9 @@ func each(command []byte, passes func(*Spec, [][]byte) bool) bool {
 	return spec != nil && passes(spec, args)
 }
 
-// IsDelete reports whether an encoded command is a lone DEL. Unlike one beside a read, it does not poll for a value.
+// IsDelete reports whether an encoded command is a lone DEL of one key. Unlike one beside a read, it does not poll for a value.
 func IsDelete(command []byte) bool {
-	return len(command) > 0 && (command[0] == byName["del"].code || command[0] == byName["unlink"].code)
+	return len(command) == 1 && (command[0] == byName["del"].code || command[0] == byName["unlink"].code)
 }
 
 // adds reports whether the command puts entries in a collection, and so counts as a write even if they are there.

@@ -31,15 +31,18 @@ type Shard uint16
 // Hash is the hash that tokens and stores use for a key.
 func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
 
-// Slot returns the Redis Cluster slot of key, honouring {hash tags}.
-func Slot(key []byte) int {
+// Tag returns a key's {hash tag}, or else the whole key.
+func Tag(key []byte) []byte {
 	if open := bytes.IndexByte(key, '{'); open >= 0 {
 		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
-			key = key[open+1 : open+1+n]
+			return key[open+1 : open+1+n]
 		}
 	}
-	return int(crc16(key) % Slots)
+	return key
 }
+
+// Slot returns the Redis Cluster slot of key, which is that of its Tag.
+func Slot(key []byte) int { return int(crc16(Tag(key)) % Slots) }
 
 // crc16 is CRC-16/XMODEM, which Redis Cluster specifies. It takes eight bytes at a time, and needs
 // no table, which a node that has just woken would have to fetch from memory.

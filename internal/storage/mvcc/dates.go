@@ -17,6 +17,8 @@ type Dates struct {
 	Created stamp.Version
 	// Sent is when the latest of the calls that changed it was sent, if that was long before it was made, and otherwise zero.
 	Sent stamp.Version
+	// Together, unless zero, is no date. It names the batch of a result that is to show together with other keys'.
+	Together stamp.Version
 }
 
 // SetDates gives them to a new result.
@@ -61,8 +63,8 @@ func Outdates(r *Record, version stamp.Version) bool {
 	return r.Version.Less(version) && version.Less(DateOf(r))
 }
 
-func (d *Dates) fields() [5]*stamp.Version {
-	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created, &d.Sent}
+func (d *Dates) fields() [6]*stamp.Version {
+	return [...]*stamp.Version{&d.Made, &d.Retimed, &d.Source, &d.Created, &d.Sent, &d.Together}
 }
 
 // Stored dates are an itemDates, a byte with a bit for each that is not zero, and then those.

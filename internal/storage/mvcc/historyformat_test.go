@@ -13,7 +13,7 @@ func TestEveryPartOfAHistoryIsStored(t *testing.T) {
 	version := func() stamp.Version { return stamp.Version{Time: next(), Rand: uint64(next())} }
 	dots := func() (d stamp.Dots) { d.Raise(stamp.Log(next()%stamp.MaxLogs), next()); return d }
 	want := history{
-		self{stamp.Version{}, Miss{Version: version(), Replaced: version(), Seen: dots(), Through: next(), Floor: next()}, next(), next(), digest{1, 2}, 3, true, next(), retiming{version(), next()}, Dates{version(), version(), version(), version(), version()}, true},
+		self{stamp.Version{}, Miss{Version: version(), Replaced: version(), Seen: dots(), Through: next(), Floor: next()}, next(), next(), digest{1, 2}, 3, true, next(), retiming{version(), next()}, Dates{version(), version(), version(), version(), version(), version()}, true},
 		past{
 			writes{version(), dots(), version(), dots(), dots()}, revisions{{4, next()}}, next(), rows{{5, next(), digest{6, 7}}},
 			marks{{Mark{version(), 8}, 9, next()}}, aims{fillAim{version(), retiming{version(), next()}, next()}, absenceAim{next(), next()}}, oldTouch{next(), longAgo, 10}, version(), version(),

@@ -12,7 +12,7 @@ interface Lock {
   extend(ms: number): Promise<Lock>;
   unlock(): Promise<void>;
 }
-type Redlock = new (clients: Redis[], options: { retryCount: number }) => { lock(key: string, ms: number): Promise<Lock> };
+type Redlock = new (clients: Redis[], options: { retryCount: number }) => { lock(key: string | string[], ms: number): Promise<Lock> };
 
 const [library = "", addr = ""] = process.argv.slice(2);
 const client = new Redis(`redis://${addr}`);
@@ -40,6 +40,11 @@ const trials: Record<string, () => Promise<void>> = {
     await assert.rejects(locks.lock(key, hour));
     await (await held.extend(hour)).unlock();
     await locks.lock(key, hour);
+    const [a, b, c] = ["12A", "12B", "12C"].map((seat) => `{${key}}:${seat}`) as [string, string, string];
+    const seats = await locks.lock([a, b], hour);
+    await assert.rejects(locks.lock([c, b], hour));
+    await (await seats.extend(hour)).unlock();
+    await locks.lock([c, b], hour);
   },
   async "async-cache-dedupe"() {
     const storage = createStorage("redis", { client, invalidation: true });

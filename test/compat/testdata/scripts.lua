@@ -79,3 +79,9 @@ local n = tonumber("-0") * 1 redis.call("SET", KEYS[1], n) local got = redis.cal
 return {tostring(-0), tostring(0 * -1), tostring(0)}
 return {tostring(0), tostring(-0)}
 local t = setmetatable({}, {__add = function(a, b) return type(a) .. type(b) end, __pow = function() return "^" end}) return {t + "1", "x" + t, 2 ^ t}
+return {struct.pack("I", 7), struct.pack(">hHbB", -2, 513, -1, 255), struct.pack("<lLT", -3, 2^63, 9), struct.pack("fd>d", 0.1, 1e300, -2.5)}
+return {struct.pack("Lc0", 3, "abc"), struct.pack("sc2x", "ab", "xyz"), struct.pack("!4bi2bd", 1, 2, 3, 4), struct.pack(">i3 I1", -70000, 300)}
+return {struct.unpack("Lc0", struct.pack("Lc0", 3, "abcd"))}
+return {struct.unpack(">hHsxc2i3", "\255\254\2\1ab\0-xy\255\0\1")}
+return {tostring((struct.unpack("!bd", struct.pack("!bd", 1, 0.25), 1))), struct.unpack("b", "ab", 2), struct.size("!4bi2bd"), struct.size("c5x")}
+return {pcall(struct.unpack, "i", "ab") or "no", pcall(struct.pack, "z") or "no", pcall(struct.size, "s") or "no", pcall(struct.unpack, "c0", "a") or "no", pcall(struct.unpack, "b", "a", 0) or "no", pcall(struct.pack, "c3", "a") or "no", pcall(struct.unpack, "s", "a", 9) or "no"}

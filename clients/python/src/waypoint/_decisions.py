@@ -8,7 +8,7 @@ from typing import Any, Concatenate, Literal, ParamSpec, TypeVar
 from ._commands import Commands
 from ._io import Word, finish
 from ._message import MessageId
-from ._words import TTL, Value, px_option, ttl_millis, value_word
+from ._words import TTL, Value, key_word, px_option, ttl_millis, value_word
 from .errors import WaypointError
 
 _P = ParamSpec("_P")
@@ -52,7 +52,7 @@ class AsyncDecisions:
         return await self._commands.read(key, command)
 
     async def eval(self, key: str, script: str, *args: Word, write_id: MessageId | None = None) -> Any:
-        """Runs a Lua script as one decision. It may use only this key, which is KEYS[1]."""
+        """Runs a Lua script as one decision. Its KEYS[1] is this key, and it may use others of that hash tag."""
         return await self._commands.do(key, ["EVAL", script, *args], write_id)
 
     async def set_if_absent(
@@ -60,6 +60,19 @@ class AsyncDecisions:
     ) -> bool:
         """Stores a value unless the key has one, and tells whether it did. Of callers in any regions, only one does."""
         return await self._commands.do(key, _set(value, ttl, "NX"), write_id) is not None
+
+    async def hold_all(
+        self, keys: Sequence[str], value: Value, ttl: TTL = None, *, write_id: MessageId | None = None
+    ) -> bool:
+        """`set_if_absent` for up to 16 keys of one hash tag, such as "{BA117}:12A" and "{BA117}:12B".
+
+        It stores the value in all of them or in none, and no reader sees some without the others. Release each with
+        `compare_and_delete`.
+        """
+        if isinstance(keys, str) or not keys:
+            raise WaypointError("INVALID", "hold_all takes a list of one or more keys")
+        command: list[Word] = ["HOLDALL", value_word(value), ttl_millis(ttl) or 0, *map(key_word, keys[1:])]
+        return bool(await self._commands.do(keys[0], command, write_id))
 
     async def set_if_present(
         self, key: str, value: Value, ttl: TTL = None, *, write_id: MessageId | None = None
@@ -187,6 +200,7 @@ class Decisions:
     read = _blocking(AsyncDecisions.read)
     eval = _blocking(AsyncDecisions.eval)
     set_if_absent = _blocking(AsyncDecisions.set_if_absent)
+    hold_all = _blocking(AsyncDecisions.hold_all)
     set_if_present = _blocking(AsyncDecisions.set_if_present)
     get_or_set = _blocking(AsyncDecisions.get_or_set)
     compare_and_set = _blocking(AsyncDecisions.compare_and_set)

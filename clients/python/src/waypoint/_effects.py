@@ -11,7 +11,7 @@ Ask = Callable[..., Awaitable[Any]]
 """Runs a command at the key's home, and returns its reply."""
 
 _STORE = frozenset(
-    b"SET SETNX INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND LPUSH RPUSH "
+    b"SET SETNX HOLDALL INCR INCRBY INCRBYFLOAT DECR DECRBY APPEND LPUSH RPUSH "
     b"HSET HSETNX HMSET HINCRBY HINCRBYFLOAT SADD ZADD ZINCRBY".split()
 )
 _REMOVE = frozenset(b"UNLINK HDEL SREM LREM ZREM ZREMRANGEBYSCORE ZREMRANGEBYRANK ZREMRANGEBYLEX".split())
@@ -25,7 +25,7 @@ def _upper(word: Word) -> bytes:
 
 def is_hold(command: Sequence[Word]) -> bool:
     name = _upper(command[0])
-    return name in (b"SETNX", b"HSETNX") or (name == b"SET" and b"NX" in map(_upper, command[2:]))
+    return name in (b"SETNX", b"HSETNX", b"HOLDALL") or (name == b"SET" and b"NX" in map(_upper, command[2:]))
 
 
 def may_remove(command: Sequence[Word]) -> bool:
@@ -63,6 +63,8 @@ async def is_gone(command: Sequence[Word], digest: str, ask: Ask) -> bool:
     if name in (b"SET", b"SETNX"):
         held = await ask(b"GET")
         return held is None if b"IFEQ" in map(_upper, args[1:]) else _digest([held]) != digest
+    if name == b"HOLDALL":
+        return any(_digest([held]) != digest for held in await ask(b"MGET", *args[2:]))
     if name in (b"HSET", b"HSETNX", b"HMSET"):
         return _digest(await ask(b"HMGET", *args[::2])) != digest
     if name in (b"HINCRBY", b"HINCRBYFLOAT"):

@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -15,6 +16,13 @@ _C = TypeVar("_C", dict[bytes, bytes], set[bytes])
 
 def wrong_type() -> WaypointError:
     return WaypointError("WRONGTYPE", "Operation against a key holding the wrong kind of value")
+
+
+def check_one_tag(keys: Sequence[bytes]) -> None:
+    """Refuses different keys that no one decision may have."""
+    tags = {tagged[1] if (tagged := re.match(rb"[^{]*\{([^}]+)\}", key)) else key for key in keys}
+    if len(tags) > 1 or len(keys) > 16:
+        raise WaypointError("ERR", "a decision may use up to 16 keys, which must have one hash tag")
 
 
 @dataclass

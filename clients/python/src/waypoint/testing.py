@@ -15,7 +15,7 @@ from ._bypass import bypassed_keys
 from ._clock import ID_LIFE
 from ._commands import Commands
 from ._decisions import INCR_WITH_TTL
-from ._fake_commands import Collection, Key, wrong_type
+from ._fake_commands import Collection, Key, check_one_tag, wrong_type
 from ._group import GROUP_PREFIX
 from ._io import Word
 from ._load import STANDBY_LAG
@@ -211,16 +211,17 @@ class _Model:
         if command[0] == "ID":
             write_id = (key, *self._message(str(command[1])))
             reply, place = self._receipts[write_id] = self._receipts.get(write_id) or self._decide(key, command[2:])
-            if place >= first:
-                self.writes[place] = self.writes[place]._replace(message=write_id[1], step=write_id[2])
+            self.writes[first:] = [made._replace(message=write_id[1], step=write_id[2]) for made in self.writes[first:]]
         else:
             reply, place = self._decide(key, command)
         if place >= first:
-            past, place = past | 1 << place, read
+            past, place = past | (2 << place) - (1 << first), read
         return [self._token(past | self.settled | (self.writes[place].past if place >= 0 else 0)), reply]
 
     def _decide(self, key: Word, command: Sequence[Any]) -> tuple[Any, int]:
         """The reply, and the place of the key's last write. The fake is the key's home, so it sees every write."""
+        if command[0].upper() == b"HOLDALL":
+            return self._hold_all([*dict.fromkeys([key, *command[3:]])], command[1], int(command[2]))
         state = self._state(place := self._newest(key, _EVERY_WRITE))
         if command[0].upper() != b"EVAL":
             reply = state.call(*command)
@@ -239,6 +240,15 @@ class _Model:
             collection=collection, expires=self.elapsed + state.millis / 1000, decided=True
         )
         return reply, len(self.writes) - 1
+
+    def _hold_all(self, keys: Sequence[Any], value: Word, millis: int) -> tuple[Any, int]:
+        check_one_tag(keys)
+        for key in keys:
+            if self._state(place := self._newest(key, _EVERY_WRITE)).value is not None:
+                return 0, place
+        for key in keys:
+            self._decide(key, [b"SET", value, *([b"PX", millis] if millis else [])])
+        return 1, len(self.writes) - 1
 
     def _state(self, place: int) -> Key:
         """A copy of what a write has left."""

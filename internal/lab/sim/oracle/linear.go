@@ -157,8 +157,8 @@ func (h *KeyHistory) outcomes(c *Call, old content) (all []outcome) {
 			next.mayVanish = s.Found && (c.Way == Filled || c.Way == Blind && h.Evicting || c.Way == Retimed && found.mayVanish)
 		}
 		watched := (c.Watched == nil || found.is(c.Watched)) && (found.found || !c.Counted)
-		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate|c.Outdates != 0 && runner.Deleted())) {
-			all = append(all, outcome{found, next, changed || runner.Deleted()})
+		if watched && (c.Certain && (c.Way != Decided || bytes.Equal(reply, c.Reply)) || !c.Certain && (changed || c.MayOutdate|c.Outdates != 0 && runner.Effects()[0].Deleted)) {
+			all = append(all, outcome{found, next, changed || runner.Effects()[0].Deleted})
 		}
 	}
 	if old.deadline == 0 || old.deadline > c.Since || c.Way == Retimed {

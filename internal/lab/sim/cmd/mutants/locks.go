@@ -16,3 +16,18 @@ var eachRegionMutants = []mutant{
 	{"replayUnbound", "protocol/node/journal.go", "m.Table.In(n.home)", "m.Table"},
 	{"pollForOwnKeys", handover, " && !table.InEachRegion(key)", ""},
 }
+
+const (
+	several  = "protocol/decider/several.go"
+	together = "protocol/readrule/together.go"
+)
+
+// severalMutants break decisions on several keys.
+var severalMutants = []mutant{
+	{"showApart", batch, "if several {", "if false {"},
+	{"showWithoutReceipts", together, "case published:", "case published, true:"},
+	{"forgetReceipts", together, "rd.showEntry(e)\n", "\n"},
+	{"ignoreOthersMarks", batch, "cell.marked && (", "cell.marked && bytes.Equal(key, c.key()) && ("},
+	{"ignoreLaterWatches", several, "d.holds(w, cell, b) && hold", "(w.Key != nil || d.holds(w, cell, b)) && hold"},
+	{"keepHalfARun", batch, "; d.running.stopped {", "; false {"},
+}

@@ -32,7 +32,7 @@ var mutants = []mutant{
 	{"receiptsFirst", turn, logsAll, "defer " + logsAll},
 	{"noOverlay", cell, "own != nil && mvcc.Beats", "false && mvcc.Beats"},
 
-	{"answerAlone", batch, "if c.writes && !d.addReceipt(", "if changed && !d.addReceipt("},
+	{"answerAlone", batch, "; c.writes && !d.addReceipt(", "; changed && !d.addReceipt("},
 	{"shortReceipts", decider, "d.Env.Now-d.Env.Tuning.Grace,", "d.Env.Now-d.Env.Tuning.Grace/8,"},
 	{"noAgeLimit", batch, "max(b.Time-d.Env.Tuning.Grace, title.firstID)", "title.firstID"},
 	{"answerInsecure", replica, "if s.exposure.secure(shown) {", "if true {"},
@@ -67,11 +67,11 @@ var mutants = []mutant{
 	{"blindExpire", "protocol/gateway/expire.go", "case found.Type != table.String && c.retiming", "case found.Type == table.Types && c.retiming"},
 	{"fillOverDecided", decided, "return MissOfDecided", "return r.Version"},
 	{"evictDecided", "storage/mvcc/evict.go", "Decided(&r) ||", ""},
-	{"noTombstone", batch, "; changed || cell.unsure {", "; changed {"},
-	{"deleteNothing", batch, "!changed && d.Commands.Deleted()", "false"},
+	{"noTombstone", batch, "; c.unsure {", "; false {"},
+	{"deleteNothing", batch, "!e.Changed && e.Deleted", "false"},
 	{"noPurgeHold", replica, "stable = min(stable, last.Since)", ""},
 
-	{"ignoreMarks", batch, "cell.marked && !c.MarksResolved", "false"},
+	{"ignoreMarks", batch, "cell.marked && (!c.MarksResolved || !looked)", "false"},
 	{"runLate", "protocol/decider/call.go", "now > c.Until", "now > c.Until+stamp.Second"},
 	{"noRelease", homes, "if since == 0 || r == d.home {", "if true {"},
 	{"noOldReceipts", homes, " || !d.catchUp(r, &last.Succession, holdsAll)", ""},
