@@ -4,6 +4,8 @@ package recipes
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -88,4 +90,39 @@ func OnPaid(ctx context.Context, cache *client.Client, customer string) (map[str
 		return nil, err
 	}
 	return Cart(ctx, cache, customer)
+}
+
+// PushFare sends a browser a flight's fare as server-sent events, now and after each change.
+func PushFare(w http.ResponseWriter, r *http.Request, cache *client.Client, flight string) error {
+	session := client.NewSession()
+	ctx := client.WithSession(r.Context(), session)
+	w.Header().Set("Content-Type", "text/event-stream")
+	for event, err := range cache.Watch(ctx, client.WatchOptions{Keys: []string{"live:" + flight}}) {
+		if err != nil {
+			return err
+		} else if event.Kind == client.EventProgress {
+			continue
+		}
+		fare, _, err := cache.Get(ctx, "live:"+flight)
+		if err != nil {
+			return err
+		}
+		_, _ = fmt.Fprintf(w, "data: %s %s\n\n", fare, session.Export()) // Flush reports a failure
+		if err := http.NewResponseController(w).Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FareAtCheckout returns the fare that a browser was pushed with this token, or a later one.
+func FareAtCheckout(ctx context.Context, cache *client.Client, flight, token string) ([]byte, error) {
+	session, err := client.SessionFrom(ctx)
+	if err != nil {
+		return nil, err
+	} else if err := session.Merge(token); err != nil {
+		return nil, err
+	}
+	fare, _, err := cache.Get(ctx, "live:"+flight)
+	return fare, err
 }

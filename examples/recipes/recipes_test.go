@@ -1,9 +1,12 @@
 package recipes
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
@@ -48,7 +51,7 @@ func TestRecipes(t *testing.T) {
 	}
 	east, west, begun := dial("us-east"), dial("us-west"), client.NewSession()
 	testutil.Eventually(t, "a session begins", func() bool { return east.Del(client.WithSession(t.Context(), begun), "any") == nil })
-	for name, cook := range map[string]func(kitchen){"fare": fare, "hold": hold, "payment": payment, "cart": cart, "rate": rate, "webhook": webhook} {
+	for name, cook := range map[string]func(kitchen){"fare": fare, "hold": hold, "payment": payment, "cart": cart, "rate": rate, "webhook": webhook, "live fare": liveFare} {
 		t.Run(name, func(t *testing.T) { cook(kitchen{t, begun.Fork(), east, west}) })
 	}
 }
@@ -169,6 +172,29 @@ func webhook(k kitchen) {
 		testutil.NoError(k.T, AddToCart(k.ctx(), k.east, "C2", "bag"))
 		if items, err := OnPaid(k.Context(), k.west, "C2"); string(items["bag"]) != fmt.Sprint(n) && !errors.Is(err, client.ErrTurnedAway) {
 			k.Errorf("the webhook saw %s, %v; want %d bags", items, err, n)
+		}
+	}
+}
+
+func liveFare(k kitchen) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := PushFare(w, r, k.east, "BA117"); r.Context().Err() == nil {
+			k.Error(err)
+		}
+	}))
+	defer server.Close()
+	page, err := http.Get(server.URL)
+	testutil.NoError(k.T, err)
+	defer page.Body.Close()
+	events := bufio.NewScanner(page.Body)
+	for _, fare := range []string{"455", "399"} {
+		testutil.NoError(k.T, k.east.Set(k.ctx(), "live:BA117", []byte(fare), 0))
+		token, pushed := "", false
+		for !pushed && events.Scan() {
+			token, pushed = strings.CutPrefix(events.Text(), "data: "+fare+" ")
+		}
+		if got, err := FareAtCheckout(client.WithSession(k.Context(), client.NewSession()), k.west, "BA117", token); string(got) != fare || err != nil {
+			k.Errorf("the browser was pushed %s, and checked out at %s, %v", fare, got, err)
 		}
 	}
 }
