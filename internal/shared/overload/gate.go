@@ -7,7 +7,8 @@
 // or a burst leaves a queue that shrinks, and a fixed number of callers one that is
 // level, however long. Turning sessions away would help with neither.
 //
-// During overload, as in RED, the share that is turned away rises with the wait.
+// During overload, as in RED, the share that is turned away rises with the wait. That
+// is counted from its baseline; see baseline.go.
 package overload
 
 import (
@@ -96,9 +97,10 @@ type Gate struct {
 	window, slice tally
 	overloaded    bool
 	// windows counts toward the proof that overload has begun, or that it has ended.
-	windows int
-	recent  time.Duration // the wait of the last few slices
-	longest time.Duration // the wait of the standing queue
+	windows  int
+	recent   time.Duration // the wait of the last few slices
+	longest  time.Duration // the wait of the standing queue
+	baseline baseline
 }
 
 // Shut reports whether new sessions must be turned away.
@@ -115,13 +117,14 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if all, took := g.window.add(now, window, calls); took > 0 {
-		g.judge(all, took)
+		g.noteBaseline(now, all)
+		g.judge(now, all, took)
 		if g.overloaded || g.windows > 0 {
 			g.congestedUntil.Store(int64(now + 2*window))
 		}
 	}
 	if g.window.TurnedAway >= standingCalls {
-		g.overloaded, g.windows, g.longest = true, 0, 0
+		g.turn(now, true)
 	}
 	if !g.overloaded {
 		return
@@ -129,7 +132,7 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 	if all, took := g.slice.add(now, slice, calls); took > 0 {
 		// Slow answers come in clumps, which most slices miss. So a fall counts by degrees.
 		g.recent = max(all.meanWait(), (all.meanWait()+g.recent)/2)
-		g.shutUntil.Store(int64(now + shutFor(g.recent, took)))
+		g.shutUntil.Store(int64(now + shutFor(g.recent-g.baseline.wait(), took)))
 	}
 }
 
@@ -141,9 +144,9 @@ func shutFor(wait, length time.Duration) time.Duration {
 }
 
 // judge takes a window's calls, and decides whether there is overload.
-func (g *Gate) judge(calls Calls, span time.Duration) {
+func (g *Gate) judge(now time.Duration, calls Calls, span time.Duration) {
 	switch wait := calls.meanWait(); {
-	case g.overloaded && wait > normalWait:
+	case g.overloaded && wait > normalWait+g.baseline.wait():
 		g.windows = 0
 	case g.overloaded:
 		g.windows += int(span / window)
@@ -156,6 +159,23 @@ func (g *Gate) judge(calls Calls, span time.Duration) {
 		g.windows, g.longest = g.windows+1, wait
 	}
 	if g.windows >= proof {
-		g.overloaded, g.windows, g.longest = !g.overloaded, 0, 0
+		g.turn(now, !g.overloaded)
+	}
+}
+
+func (g *Gate) turn(now time.Duration, overloaded bool) {
+	if overloaded && !g.overloaded {
+		g.baseline.probe(now)
+	}
+	g.overloaded, g.windows, g.longest = overloaded, 0, 0
+}
+
+func (g *Gate) noteBaseline(now time.Duration, calls Calls) {
+	switch {
+	case calls.Later == 0:
+	case g.overloaded:
+		g.baseline.hold(now, calls.Waited/time.Duration(calls.Later))
+	default:
+		g.baseline.note(now, calls.Waited/time.Duration(calls.Later))
 	}
 }

@@ -35,6 +35,8 @@ type model struct {
 	calls int
 	// fills is how many end beside each call.
 	fills int
+	// delay is added to every wait, whatever the load.
+	delay time.Duration
 }
 
 // outcome is what happened in one run.
@@ -73,7 +75,7 @@ func (m *model) serve(o *outcome) {
 	c, wait := m.queue[0], m.now-m.queue[0].sent
 	m.queue = m.queue[1:]
 	o.served, o.longestWait = o.served+1, max(o.longestWait, wait)
-	calls := Calls{Later: 1, Waited: wait, Fills: m.fills}
+	calls := Calls{Later: 1, Waited: wait + m.delay, Fills: m.fills}
 	if c.made == 0 {
 		calls = Calls{First: 1, Fills: m.fills}
 	}
@@ -106,6 +108,21 @@ func testOverload(t *testing.T, calls int) {
 		m.run(2*time.Second, peak*9/10, capacity)
 		if after := m.run(span, peak*9/10, capacity); after.turnedAway > 0 || m.gate.Congested(m.now) {
 			t.Errorf("after %d were offered: %+v", offered, after)
+		}
+	}
+}
+
+func TestAWaitThatSheddingCannotCureEndsTheOverload(t *testing.T) {
+	for _, delay := range []time.Duration{60 * step, 90 * step, 115 * step} {
+		m := model{}
+		m.run(time.Second, peak/2, capacity)
+		m.delay = delay
+		if o := m.run(3*time.Second, 2*peak, capacity); o.turnedAway == 0 {
+			t.Errorf("with a delay of %v, twice the load was let in", delay)
+		}
+		m.run(baselineLasts+time.Second, peak/2, capacity)
+		if o := m.run(10*time.Second, peak/2, capacity); o.turnedAway > 0 {
+			t.Errorf("with a delay of %v, a server that is half idle turned %d away", delay, o.turnedAway)
 		}
 	}
 }

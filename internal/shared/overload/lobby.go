@@ -12,7 +12,7 @@ const leastInHand = 64
 // sessions begin only as fast as they are served. A Gate learns of a queue from the calls that
 // leave it, which is too late for a sudden peak: by then they all time out.
 //
-// Too much is more than leastInHand and the calls served in about the last normalWait. So by
+// Too much is more than leastInHand and the calls served in about the last normalWait and baseline. So by
 // Little's law, calls under way take about that long. First calls always get one part in
 // firstShare, so sessions that never end cannot keep all others out. One that has waited for
 // hopelessWait is turned away.
@@ -25,6 +25,10 @@ type Lobby[T any] struct {
 	// served counts calls, each for less as time passes, as of fadedAt.
 	served  float64
 	fadedAt time.Duration
+	// ended counts calls since spanBegan, and held adds up the time that any were in hand.
+	ended           int
+	held, spanBegan time.Duration
+	baseline        baseline
 }
 
 type visitor[T any] struct {
@@ -43,6 +47,7 @@ func (l *Lobby[T]) Began(first bool) {
 func (l *Lobby[T]) Ended(first, served bool) {
 	if served {
 		l.served++
+		l.ended++
 	}
 	if l.inHand--; first {
 		l.firsts--
@@ -57,8 +62,16 @@ func (l *Lobby[T]) Waiting() int { return len(l.waiting) }
 
 // Advance tells the time, which the other methods go by.
 func (l *Lobby[T]) Advance(now time.Duration) {
-	if passed := now - l.fadedAt; passed >= time.Millisecond {
-		l.served, l.fadedAt = l.served*math.Exp(-float64(passed)/float64(normalWait)), now
+	passed := now - l.fadedAt
+	if passed < time.Millisecond {
+		return
+	}
+	l.served, l.fadedAt = l.served*math.Exp(-float64(passed)/float64(normalWait)), now
+	if l.held += passed * time.Duration(l.inHand); now-l.spanBegan >= window {
+		if l.ended > 0 {
+			l.baseline.note(now, l.held/time.Duration(l.ended)) // by Little's law
+		}
+		l.ended, l.held, l.spanBegan = 0, 0, now
 	}
 }
 
@@ -86,6 +99,6 @@ func (l *Lobby[T]) Next() (call T, waited time.Duration, inVain bool) {
 }
 
 func (l *Lobby[T]) hasRoom(idle func() int) bool {
-	limit := leastInHand + int(l.served)
+	limit := leastInHand + int(l.served*float64(normalWait+l.baseline.wait())/float64(normalWait))
 	return l.inHand < limit || l.firsts*firstShare < l.inHand || l.inHand-idle() < limit
 }

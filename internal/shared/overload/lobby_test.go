@@ -13,6 +13,8 @@ type hall struct {
 	now     time.Duration
 	queue   []call
 	hopping map[time.Duration][]call
+	// delay is the least that a call takes.
+	delay time.Duration
 }
 
 func (h *hall) begin(made int) {
@@ -39,6 +41,9 @@ func (h *hall) run(span time.Duration, sessions int) (o outcome) {
 			}
 		}
 		served := h.queue[:min(capacity, len(h.queue))]
+		for len(served) > 0 && h.now-served[len(served)-1].sent < h.delay {
+			served = served[:len(served)-1]
+		}
 		h.queue, o.served = h.queue[len(served):], o.served+len(served)
 		for _, c := range served {
 			h.lobby.Ended(c.made == 0, true)
@@ -64,6 +69,16 @@ func TestASuddenPeakDelaysNoSessionUnderWayAndIdlesNoServer(t *testing.T) {
 		if after := h.run(span, peak/2); after.turnedAway > 0 || after.longestWait > normalWait {
 			t.Errorf("after %d were offered: %+v", offered, after)
 		}
+	}
+}
+
+func TestASlowPathThatHasRoomTurnsNobodyAway(t *testing.T) {
+	h := hall{hopping: map[time.Duration][]call{}}
+	h.run(time.Second, peak/2)
+	h.delay = 100 * step
+	h.run(3*baselineLasts, peak/2)
+	if o := h.run(5*time.Second, peak/2); o.turnedAway > 0 {
+		t.Errorf("%+v", o)
 	}
 }
 
