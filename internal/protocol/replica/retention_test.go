@@ -39,7 +39,7 @@ func TestThinningCopiesAnEntryOnce(t *testing.T) {
 	seen := map[*byte]bool{&l.entries[3][0]: true}
 	for seq := range uint64(3) {
 		l.thinLast = 0
-		l.thin(func(mvcc.Raw) bool { return true }, func(e mvcc.Raw) bool { return e.Seq() == seq+1 })
+		l.thin(func(mvcc.Raw) bool { return true }, func(e mvcc.Raw) bool { return e.Seq() == seq+1 }, func([]mvcc.Raw) int { return 1 })
 		seen[&l.entries[len(l.entries)-1][0]] = true
 	}
 	if len(l.entries) != 1 || len(seen) != 2 {

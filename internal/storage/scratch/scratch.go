@@ -37,21 +37,18 @@ type file interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	Truncate(size int64) error
+	// empty gives back all that was written.
+	empty()
 }
 
 // Open returns a Space in a file of dir. The file has no name, so the system
 // frees it however the process ends.
 func Open(dir string) (*Space, error) {
-	f, err := os.CreateTemp(dir, "scratch-")
+	f, err := createUnnamed(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(f.Name()); err != nil {
-		f.Close()
-		return nil, err
-	}
-	return &Space{file: f, secret: new(maphash.MakeSeed())}, nil
+	return &Space{file: &diskFile{f, dir}, secret: new(maphash.MakeSeed())}, nil
 }
 
 // InMemory returns a Space that uses no disk, for simulations and tests.
@@ -113,11 +110,37 @@ func (s *Space) Free(page Page) {
 	s.free = append(s.free, page)
 	if len(s.free) == int(s.end) {
 		s.end, s.free = 0, nil
-		_ = s.file.Truncate(0) // at worst the disk stays in use
+		s.file.empty()
 	}
 }
 
 func offset(page Page) int64 { return int64(page) * PageBytes }
+
+type diskFile struct {
+	*os.File
+	dir string
+}
+
+func createUnnamed(dir string) (*os.File, error) {
+	f, err := os.CreateTemp(dir, "scratch-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(f.Name()); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// empty leaves the old file to another goroutine. The system takes about a millisecond to
+// free each 4 MB, and also waits for whatever it is writing to the disk.
+func (f *diskFile) empty() {
+	if fresh, err := createUnnamed(f.dir); err == nil { // or the disk stays in use
+		go f.File.Close()
+		f.File = fresh
+	}
+}
 
 // memoryFile holds what was last written at each offset.
 type memoryFile map[int64][]byte
@@ -136,7 +159,7 @@ func (f memoryFile) WriteAt(data []byte, at int64) (int, error) {
 	return len(data), nil
 }
 
-func (f memoryFile) Truncate(int64) error { return f.Close() }
+func (f memoryFile) empty() { clear(f) }
 
 func (f memoryFile) Close() error {
 	clear(f)
