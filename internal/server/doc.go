@@ -21,7 +21,7 @@
 //	to the host and back     backend, request, form, submit, deliver; timing counts them
 //	who may do what          access, scopes
 //	arguments and errors     args, refusals, failures, cutoff, drained
-//	limits and overload      budget, input, overload, watch, workspace, maxclients, turns, vain, crowdline, tunables
+//	limits and overload      budget, input, overload, watch, workspace, maxclients, turns, vain, crowdline, bulk, tunables
 //	room for what is large   large, outcomes, decidedroom
 //	writes without an ID     arrival, resend, resentpipeline, resentread, writeorder
 package server

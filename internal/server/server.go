@@ -47,6 +47,7 @@ type Server struct {
 	turns    turns
 	vain     vainLine
 	crowd    crowdLine
+	loads    loadPace
 	// allowed is what the reads in hand may bring of small values, and pieces has the
 	// free turns to fetch large ones.
 	allowed budget
