@@ -21,6 +21,7 @@ type Backend interface {
 	LocalRead(read func(*usual.Reader) (more bool))
 	Screen() host.Screen
 	Lull()
+	LoadRest(writes int) time.Duration
 	Send(*socket.Conn)
 
 	// Watches.

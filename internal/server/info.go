@@ -73,7 +73,7 @@ func (c *conn) info(args [][]byte) error {
 		"total_commands_processed", traffic.Total().Calls(), "keyspace_hits", traffic.Hits, "keyspace_misses", traffic.Misses, "expired_keys", status.Expirations,
 		"reads", status.Counters.Reads, "writes", status.Counters.Writes, "forwarded", status.Counters.Forwarded,
 		"round_microseconds", status.Round.Duration().Microseconds(), "refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions, "keys", keys, "hedges", status.Counters.Hedges,
-		"bulk_load_rest_ms", time.Duration(s.loads.rested.Load()).Milliseconds())
+		"bulk_load_rest_ms", time.Duration(s.loadsRested.Load()).Milliseconds())
 	section("Replication", "role", "master", "seats", len(status.Replicas), "ready", bit(status.Ready),
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,

@@ -47,7 +47,8 @@ type Server struct {
 	turns    turns
 	vain     vainLine
 	crowd    crowdLine
-	loads    loadPace
+	// loadsRested is how long bulk loads have given way, in all.
+	loadsRested atomic.Int64
 	// allowed is what the reads in hand may bring of small values, and pieces has the
 	// free turns to fetch large ones.
 	allowed budget

@@ -158,18 +158,9 @@ const (
 
 // Bulk loads.
 const (
-	// A connection is a loader from loadWrites with no read among them, so an ordinary pipeline is never slowed.
+	// A connection is one from loadWrites with no read among them, so an ordinary pipeline is never slowed.
 	// It pays for loadStep writes together, and rests once that takes leastLoadRest, since timers are no finer.
-	// However many loaders share the pace, none rests for over mostLoadRest.
-	loadWrites, loadStep        = 16384, 64
-	leastLoadRest, mostLoadRest = time.Millisecond, 32 * time.Millisecond
-	// Their writes are spaced by from quickestWrite to slowestWrite, which changes e-fold in loadSpan at most.
-	quickestWrite, slowestWrite, loadSpan = time.Microsecond, 250 * time.Microsecond, 100 * time.Millisecond
-	// Another call is slow if it takes loadFactor times what one in slowShare used to, and loadSlack more.
-	loadFactor, slowShare, loadSlack = 1.25, 4, 100 * time.Microsecond
-	// Those calls are sampled every sampleEvery at most, and what is usual changes e-fold in usualSpan.
-	// They have ended, and so has a load, after a pause of callsEnded.
-	sampleEvery, usualSpan, callsEnded = time.Millisecond, 500 * time.Millisecond, 200 * time.Millisecond
+	loadWrites, loadStep, leastLoadRest = 16384, 64, time.Millisecond
 )
 
 // New connections.

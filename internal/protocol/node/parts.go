@@ -54,6 +54,7 @@ type core struct {
 	fenceAt stamp.Time
 	repairShare
 	pacing pacing
+	loads  loadPace
 }
 
 // assemble returns an empty Node whose parts are joined.

@@ -213,6 +213,20 @@ const (
 	lagging = 500 * ms
 )
 
+// Pacing bulk loads, which yield at the same delay as copies.
+const (
+	// A node has readers while they make fewReads in each opsSpan.
+	fewReads = 25
+	// The rate falls e-fold in loadYieldSpan, to leastLoadRate writes a second. It rises more slowly, since
+	// the neighbours tell of their delays only with their pings. It is set every loadPaceEvery.
+	leastLoadRate                              = 4000
+	loadYieldSpan, loadEarnSpan, loadPaceEvery = 150 * ms, 3 * stamp.Second, 20 * ms
+	// However many loads share that rate, none rests for over mostLoadRest at a time.
+	mostLoadRest = 32 * ms
+	// The usual delay and the harmless rate rise slowly. For the first, another node's load may be the cause.
+	usualRises, usualFalls = 10 * stamp.Second, 2 * stamp.Second
+)
+
 // The relations that the code relies on. One that does not hold fails to compile.
 const (
 	// A region that was in touch cannot have begun a time of its own.

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"runtime"
+	"time"
 )
 
 // shareCores tells those who pace repair what the node can count on. It needs the lock.
@@ -10,6 +11,16 @@ func (h *Host) shareCores() {
 	cores := float64(runtime.NumCPU()) / float64(h.mesh.Nodes())
 	h.node.SetCores(cores)
 	h.mesh.SetCores(cores)
+}
+
+// LoadRest is that of the node.
+func (h *Host) LoadRest(writes int) time.Duration {
+	h.lock()
+	defer h.mu.Unlock()
+	if h.stopped {
+		return 0
+	}
+	return h.node.LoadRest(writes).Duration()
 }
 
 // askForBacklog wakes keepSendingBacklog if it has work. It needs the lock.
