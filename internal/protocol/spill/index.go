@@ -18,6 +18,8 @@ type index struct {
 	// taken out, until the queue's head has passed a whole run.
 	shed   *archive.Archive
 	shedTo int64
+	// sieve has every hash of shed. It is the Store's.
+	sieve *sieve
 }
 
 // place is a hash with its offset.
@@ -48,7 +50,9 @@ func (placeRules) Join(a, b table.Record) table.Record {
 
 func keyOf(hash uint64) []byte { return binary.BigEndian.AppendUint64(nil, hash) }
 
-func newIndex() index { return index{recent: map[uint64]int64{}, shed: archive.New(placeRules{})} }
+func newIndex(sieve *sieve) index {
+	return index{recent: map[uint64]int64{}, shed: archive.New(placeRules{}), sieve: sieve}
+}
 
 // newest returns the offset for a hash, or noEntry.
 func (x *index) newest(hash uint64) int64 {
@@ -57,7 +61,7 @@ func (x *index) newest(hash uint64) int64 {
 		return at
 	}
 	at = noEntry
-	if !x.shed.Empty() {
+	if x.sieve.mayHave(hash) && !x.shed.Empty() {
 		x.shed.Find(hash, keyOf(hash), func(*archive.Bounds) bool { return true }, func(r table.Record) {
 			at = max(at, int64(r.Version.Time))
 		})
@@ -99,6 +103,7 @@ func (x *index) moveToDisk(space *scratch.Space, places []place, end int64) {
 	}
 	for _, p := range places {
 		delete(x.recent, p.hash)
+		x.sieve.add(p.hash)
 	}
 	x.shedTo = end
 	_, _ = x.shed.Merge(mergeFactor * len(places)) // unmerged runs are only slower to search

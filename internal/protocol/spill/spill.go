@@ -28,6 +28,7 @@ type Store struct {
 	turn int
 	// amended has the hashes of the keys that have had marks or retimings spilled.
 	amended map[uint64]bool
+	sieve   sieve
 }
 
 // Buffers are shared by the Stores of one node. The zero Buffers are ready.
@@ -56,7 +57,7 @@ func (s *Store) Empty() bool { return s.entries == 0 }
 func (s *Store) Add(e *mvcc.Entry) {
 	if s.queues[e.Origin] == nil {
 		s.queues[e.Origin] = &queue{
-			origin: e.Origin, tape: tape{space: s.space}, buffers: s.buffers, index: newIndex(),
+			origin: e.Origin, tape: tape{space: s.space}, buffers: s.buffers, index: newIndex(&s.sieve),
 			recalled: map[uint64]int64{}, picked: map[int64]bool{},
 		}
 	}
@@ -84,7 +85,8 @@ func (s *Store) Shed(indexBudget int64) {
 			largest = q
 		}
 	}
-	if int64(keys)*indexBytes > indexBudget {
+	if largest != nil && int64(keys)*indexBytes+s.sieve.bytes() > indexBudget {
+		s.sieve.fit(indexBudget)
 		largest.shed()
 	}
 }
@@ -195,7 +197,7 @@ func (s *Store) Keys(first, last uint64) [][]byte {
 // way would miss those.
 func (s *Store) Trim() {
 	if s.Empty() {
-		s.amended = nil
+		s.amended, s.sieve = nil, sieve{}
 	}
 	for r, q := range &s.queues {
 		if q == nil {
@@ -228,5 +230,5 @@ func (s *Store) Bytes() (memory, disk int64) {
 			disk += q.tape.end() - q.head
 		}
 	}
-	return memory + int64(indexBytes*len(s.amended)), disk
+	return memory + int64(indexBytes*len(s.amended)) + s.sieve.bytes(), disk
 }

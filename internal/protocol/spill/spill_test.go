@@ -204,3 +204,31 @@ func TestTheIndexKeepsToItsBudget(t *testing.T) {
 		t.Errorf("Clear left %d bytes on disk", space.Bytes())
 	}
 }
+
+func TestANewKeySeldomSearchesTheDisk(t *testing.T) {
+	const keys, budget = 50_000, 256 << 10
+	space := scratch.InMemory()
+	store := New(space, new(Buffers))
+	entry := func(i stamp.Time) *mvcc.Entry {
+		e := &mvcc.Entry{From: i + 1, Safe: i + 1, Origin: 1, Record: mvcc.Record{Version: stamp.Version{Time: i + 1}}}
+		e.Own(fmt.Append(nil, i), nil)
+		return e
+	}
+	for i := range stamp.Time(keys) {
+		store.Add(entry(i))
+		store.Shed(budget)
+	}
+	searched := 0
+	for i := range stamp.Time(keys) {
+		before := space.BytesRead()
+		if store.Has(entry(keys + i)); space.BytesRead() > before {
+			searched++
+		}
+		if !store.Has(entry(i)) {
+			t.Fatalf("key %d is missing", i)
+		}
+	}
+	if searched > keys/20 {
+		t.Errorf("%d of %d searched the disk", searched, keys)
+	}
+}

@@ -38,7 +38,7 @@ type file interface {
 	io.WriterAt
 	io.Closer
 	// empty gives back all that was written.
-	empty()
+	empty(bytes int64)
 }
 
 // Open returns a Space in a file of dir. The file has no name, so the system
@@ -109,8 +109,8 @@ func (s *Space) ReadWithin(page Page, skip int, data []byte) {
 func (s *Space) Free(page Page) {
 	s.free = append(s.free, page)
 	if len(s.free) == int(s.end) {
+		s.file.empty(s.FileBytes())
 		s.end, s.free = 0, nil
-		s.file.empty()
 	}
 }
 
@@ -133,10 +133,14 @@ func createUnnamed(dir string) (*os.File, error) {
 	return f, nil
 }
 
-// empty leaves the old file to another goroutine. The system takes about a millisecond to
+// empty leaves a large file to another goroutine. The system takes about a millisecond to
 // free each 4 MB, and also waits for whatever it is writing to the disk.
-func (f *diskFile) empty() {
-	if fresh, err := createUnnamed(f.dir); err == nil { // or the disk stays in use
+func (f *diskFile) empty(bytes int64) {
+	const small = 1 << 20
+	// If either fails, the disk stays in use.
+	if bytes <= small {
+		_ = f.Truncate(0)
+	} else if fresh, err := createUnnamed(f.dir); err == nil {
 		go f.File.Close()
 		f.File = fresh
 	}
@@ -159,7 +163,7 @@ func (f memoryFile) WriteAt(data []byte, at int64) (int, error) {
 	return len(data), nil
 }
 
-func (f memoryFile) empty() { clear(f) }
+func (f memoryFile) empty(int64) { clear(f) }
 
 func (f memoryFile) Close() error {
 	clear(f)
