@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // atThePeak has the intervals of a machine that keeps long rounds.
@@ -41,4 +42,26 @@ func TestStreamsThatAreOutOfStepCauseNoRepair(t *testing.T) {
 			w.failf("the repairs for %v went from %v to %v", replica.CauseNames, before, after)
 		}
 	})
+}
+
+// The third region is next door and a little nearer, so its reports are often newer than those of local peers.
+func TestAStarvedMachineCausesNoDetour(t *testing.T) {
+	nextDoor := func(p *plan) {
+		atThePeak(p)
+		p.wan = [maxRegions][maxRegions]stamp.Time{{0, 70 * ms, 3 * ms}, {70 * ms, 0, 40 * ms}, {3 * ms, 40 * ms, 0}}
+	}
+	for name, h := range map[string]hunger{"in fits": {100 * ms, 20 * ms, 50 * ms}, "steadily": {40 * ms, 50 * ms, 300 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			starved(t, h, nextDoor, func(w *world, _ *machine, feed func()) {
+				defer feed()
+				w.runFor(3 * second)
+				before := w.repairs()
+				w.fewRepeats(2, func() { w.runFor(6 * second) })
+				after := w.repairs()
+				if after[replica.Detour] > before[replica.Detour] || after[replica.Outrun] > before[replica.Outrun]+12 {
+					w.failf("the repairs for %v went from %v to %v", replica.CauseNames, before, after)
+				}
+			})
+		})
+	}
 }

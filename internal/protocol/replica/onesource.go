@@ -36,8 +36,8 @@ type sourcing struct {
 
 const (
 	// A direct stream stands by once it has been late for standbyAfter, which is longer than the end of a pause takes.
-	// Two of the three that are late on a slow link do so after makeWayAfter.
-	standbyAfter, makeWayAfter = stamp.Second, standbyAfter / 8
+	// Two of the three that are late on a slow link do so after makeWayAfter, and so does one that has only just come back.
+	standbyAfter, makeWayAfter = 750 * ms, 125 * ms
 	// A starved machine keeps up for moments, and a slow link for as long as it is spared. So the probation
 	// begins at leastProbation, and grows by probationGrowth whenever a stream is soon late again.
 	leastProbation, mostProbation, probationGrowth = 2 * stamp.Second, 128 * stamp.Second, 4
@@ -85,13 +85,19 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 		return false
 	}
 	lead += s.neighbours.helpTakes() // links that are all late are read in any order
-	helper, best := s.bestSource(r)
+	helper, best := s.bestSource(r, lead)
 	why, mayTrail, patience := Outrun, lead, standbyAfter
 	if helper != 0 && helper.Region() != s.home {
 		why, mayTrail = Detour, lead+maxTrip
 		if s.id.Replica != int(s.shard)%topology.Replicas {
 			patience = makeWayAfter
 		}
+	}
+	if o.onProbation(mono) {
+		patience = makeWayAfter
+	}
+	if o.toldToStandBy { // or one that is late by about the lead would come and go
+		lead /= 2
 	}
 	// A replica that is far behind has a backlog on its way; see awaitsBacklog.
 	if best-o.offered > lead && (o.spared || s.env.Now-s.watermark[r] < staleAfter) {
@@ -121,14 +127,18 @@ func (s *repair) spareDirect(r stamp.Region) bool {
 }
 
 // bestSource returns the neighbour that could best stand in for region r's direct stream, and how far it has come.
-func (s *repair) bestSource(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
+// A third region must lead the local peers too, since reports of a busy machine are seldom fresh. It is left once one is level.
+func (s *repair) bestSource(r stamp.Region, lead stamp.Time) (helper topology.NodeID, best stamp.Time) {
 	o := &s.origins[r]
 	helper, best = s.bestPeer(r, 1<<r)
 	// A stream that has stopped is left to bestDetour.
 	if !o.spared && s.neighbours.silent(r) || o.detourFailed && o.onProbation(s.env.Mono) {
 		return helper, best
 	}
-	if third, far := s.bestThird(r, best); third != 0 {
+	if o.spared && o.detour.until == stamp.Never {
+		lead = 0
+	}
+	if third, far := s.bestThird(r, best+lead); third != 0 {
 		return third, far
 	}
 	return helper, best
