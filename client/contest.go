@@ -148,16 +148,20 @@ func (c *choice) begin(holder, rival *server, slow bool, now instant) {
 	c.contest.Store(&contest{began: now, holder: side{server: holder}, rival: side{server: rival}, bar: bar})
 }
 
-// verdict ends a contest as soon as the rival is well behind what it needs.
+// verdict ends a contest as soon as the rival is well behind what it needs. The further, the fewer calls that takes.
 func (m *contest) verdict(now instant) (won, over bool) {
 	if s := m.rival.server; s != nil && s.away.Load() || now-m.began > maxContest {
 		return false, true
 	}
-	if min(m.rival.ended.Load(), m.holder.ended.Load()) < contestCalls {
+	calls := min(m.rival.ended.Load(), m.holder.ended.Load(), contestCalls)
+	if calls == 0 {
 		return false, false
 	}
 	ratio := m.rival.typical() / m.holder.typical()
-	return ratio < m.bar, ratio > m.bar*wellBehind || now-m.began >= minContest
+	if ratio > m.bar*math.Pow(wellBehind, contestCalls/float64(calls)) {
+		return false, true
+	}
+	return ratio < m.bar, calls == contestCalls && now-m.began >= minContest
 }
 
 func (c *choice) end(match *contest, won bool, wait time.Duration, now instant) {

@@ -120,7 +120,8 @@ export class Delivery {
   #news(until: number): Promise<void> {
     return new Promise((resolve) => {
       // Whole milliseconds let timers share a list. One that is over 2**31 would fire at once.
-      const timer = setTimeout(resolve, delayUntil(until));
+      // Sockets are read between timers and immediates, so an answer that came during a stall of this process still counts.
+      const timer = setTimeout(setImmediate, delayUntil(until), resolve);
       this.#wake = () => {
         clearTimeout(timer);
         resolve();

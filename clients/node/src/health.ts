@@ -33,6 +33,10 @@ export class Health {
     return now < this.#restUntil;
   }
 
+  isSound(now: number): boolean {
+    return !this.failure && !this.resting(now);
+  }
+
   /** Makes the server its region's last choice for a while. */
   rest(): void {
     this.#restUntil = performance.now() + backoff(REST_MS, 0);

@@ -130,8 +130,18 @@ export class Region implements Backend {
   async run(name: string, args: Argument[], write?: Write, quick = false, wait?: Wait, deadline = this.deadline(quick)): Promise<unknown> {
     if (write && this.#clock.jumped) await this.#readTime(deadline).catch(() => {}); // the write reports an outage itself
     const detour = this.#detours.of(name, args);
-    const route = new Route(this.#servers, true, detour?.server);
-    const { reply, server } = await this.#deliver({ name, args, deadline, write, quick, wait, bulk: this.#large.expects(name, args) }, route);
+    const [{ contests }, bulk] = [this.#servers, this.#large.expects(name, args)];
+    const [timed, began] = [!write && !bulk && !detour && name.startsWith("WP."), performance.now()];
+    const side = timed ? contests.sideFor() : undefined;
+    const route = new Route(this.#servers, true, detour?.server, side?.server ?? contests.chosen);
+    let answer: Answer | undefined;
+    try {
+      answer = await this.#deliver({ name, args, deadline, write, quick, wait, bulk }, route);
+    } finally {
+      const now = performance.now();
+      if (timed) contests.note(side, now - began, !answer, now);
+    }
+    const { reply, server } = answer;
     if (route.isDetour(server)) this.#detours.note(reply, server, detour);
     this.#large.note(name, args, reply);
     if (name === "WP.PIN") this.#mark = String(reply);

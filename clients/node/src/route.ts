@@ -1,4 +1,5 @@
 // Which servers a client knows, and which of them takes a call's next attempt, and when.
+import { Contests } from "./contest.js";
 import type { WaypointError } from "./errors.js";
 import { backoff } from "./health.js";
 import type { Server } from "./server.js";
@@ -17,6 +18,8 @@ export class Servers {
   home: readonly Server[];
   abroad: readonly Server[] = [];
   mapped = false;
+  /** Without a map, the others may be far off. */
+  readonly contests = new Contests((now) => (this.mapped ? this.home.filter((server) => server.health.isSound(now)) : []));
   readonly #listed: Server[];
   #learned: Server[] = [];
   /** The place of that first server. */
@@ -60,7 +63,7 @@ export class Servers {
   }
 }
 
-/** One call's way through the servers. It starts at home, whatever became of other calls, unless told where. */
+/** One call's way through the servers. Unless told where to start, that is at home: at the preferred server, if that is sound. */
 export class Route {
   readonly #home: readonly Server[];
   readonly #abroad: readonly Server[];
@@ -70,7 +73,7 @@ export class Route {
   #busy = false;
   #pauses = 0;
 
-  constructor(servers: Servers, mayTravel: boolean, private readonly start?: Server) {
+  constructor(servers: Servers, mayTravel: boolean, private readonly start?: Server, private readonly preferred?: Server) {
     this.#home = servers.home;
     this.#mapped = servers.mapped;
     this.#abroad = mayTravel ? servers.abroad : [];
@@ -85,7 +88,8 @@ export class Route {
   best(now: number): Server | undefined {
     if (this.start && this.#tried.length === 0 && this.start.health.due <= now) return this.start;
     const leaving = this.#refusers.length >= REFUSALS_AT_HOME || this.#tried.length >= ATTEMPTS_AT_HOME;
-    const best = least(this.#choices, (server) => {
+    const preferred = this.#tried.length === 0 && this.preferred?.health.isSound(now) && this.#home.includes(this.preferred) ? this.preferred : undefined;
+    const best = preferred ?? least(this.#choices, (server) => {
       if (server.health.due > now) return Infinity;
       const abroad = this.#abroad.includes(server);
       const turns = (abroad ? this.#tried : this.#refusers).filter((other) => other === server).length;
@@ -99,7 +103,7 @@ export class Route {
 
   /** The server that would take its calls. Without a map it may be far off, and so must seem quicker. */
   #witnessFor({ health: suspect }: Server, now: number): Server | undefined {
-    return this.#home.find(({ health }) => health !== suspect && !health.failure && !health.resting(now) && (this.#mapped || health.tripMs < suspect.tripMs));
+    return this.#home.find(({ health }) => health !== suspect && health.isSound(now) && (this.#mapped || health.tripMs < suspect.tripMs));
   }
 
   /** Whether another region answered what home is thought unable to. */

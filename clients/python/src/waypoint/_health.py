@@ -42,6 +42,9 @@ class Health:
     def resting(self, now: float) -> bool:
         return now < self._rest_until
 
+    def is_sound(self, now: float) -> bool:
+        return not self.failure and not self.resting(now)
+
     def rest(self) -> None:
         """Makes the server its region's last choice for a while."""
         self._rest_until = time.monotonic() + backoff(_REST, 0)

@@ -197,11 +197,24 @@ class Region:
             return await self._read_plainly(request, wait)
         detour = self._detours.of(request.words)
         route = Route(self._servers, may_travel=True, start=detour.server if detour else None)
-        reply, server = await self._deliver(request, route, wait)
+        route.preferred = self._servers.contests.chosen
+        deliver = self._deliver if request.write or request.bulk or detour else self._deliver_timed
+        reply, server = await deliver(request, route, wait)
         if route.is_detour(server):
             self._detours.note(reply, server, detour)
         self._large.note(request.words, reply)
         return reply, server
+
+    async def _deliver_timed(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
+        contests, began, answer = self._servers.contests, time.monotonic(), None
+        if side := contests.side_for():
+            route.preferred = side.server
+        try:
+            answer = await self._deliver(request, route, wait)
+        finally:
+            now = time.monotonic()
+            contests.note(side, now - began, not answer, now)
+        return answer
 
     async def _read_plainly(self, request: Request, wait: Wait | None) -> tuple[Any, Server]:
         """A plain command carries no token, so another region's answer could be stale, and is thrown away."""

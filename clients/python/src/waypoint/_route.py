@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable, Sequence
 
+from ._contest import Contests
 from ._health import backoff
 from ._server import Server
 from .errors import WaypointError
@@ -27,6 +28,11 @@ class Servers:
         self.home: list[Server] = self._listed
         self.abroad: list[Server] = []
         self.mapped = self.closed = False
+        self.contests = Contests(self._sound)
+
+    def _sound(self, now: float) -> list[Server]:
+        """Without a map, the others may be far off."""
+        return [server for server in self.home if self.mapped and server.health.is_sound(now)]
 
     def learn(self, addrs: set[str], source: Server) -> None:
         """Takes a home server's map, and replaces the fallbacks that have failed or left."""
@@ -74,6 +80,9 @@ class Servers:
 class Route:
     """One call's way through the servers. It starts at home, whatever became of other calls, unless told where."""
 
+    preferred: Server | None = None
+    """The server at home that gets the first attempt, if it is sound."""
+
     def __init__(self, servers: Servers, may_travel: bool, start: Server | None = None, own: bool = False) -> None:
         """With `own`, it passes over the servers that are known to be of another region than the client's."""
         self._servers, self._start = servers, start
@@ -104,6 +113,8 @@ class Route:
             return turns, abroad != leaving, still_down, server.health.resting(now)
 
         best = min((server for server in self._choices if server.health.due <= now), key=rank, default=None)
+        if self.preferred and not self._tried and self.preferred in self._home and self.preferred.health.is_sound(now):
+            best = self.preferred
         if best and not self._tried and best.health.lags.in_doubt(now):
             witness = self._witness_for(best, now)
             if witness and best.health.lags.yields_to(witness.health.lags, now):
@@ -113,7 +124,7 @@ class Route:
     def _witness_for(self, suspect: Server, now: float) -> Server | None:
         """The server that would take its calls. Without a map it may be far off, and so must seem quicker."""
         for server in self._home:
-            usable = server is not suspect and not server.health.failure and not server.health.resting(now)
+            usable = server is not suspect and server.health.is_sound(now)
             if usable and (self._servers.mapped or server.health.trip < suspect.health.trip):
                 return server
         return None
