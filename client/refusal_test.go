@@ -78,3 +78,24 @@ func TestLoadedRowIsReturnedThoughItsFillIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyServerIsLeftOnlyIfItsRefusalsAreCommon(t *testing.T) {
+	for every, left := range map[int]bool{300: false, 11: true} {
+		scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+			readsOver(ctx, t, c, time.Second, quick)
+			reads := 0
+			f.answerWith(func(r request) string {
+				if r.addr == "n0:1" && r.words[0] == "WP.GET" {
+					if reads++; reads%every == 0 {
+						return "-TRYAGAIN late\r\n"
+					}
+				}
+				return ""
+			})
+			readsOver(ctx, t, c, 3*time.Second, quick)
+			if stats := c.Stats(); left && reads > 750 || !left && stats.Failovers > 0 {
+				t.Errorf("refusing one in %d, it got %d reads of 3,000: %+v", every, reads, stats)
+			}
+		})
+	}
+}

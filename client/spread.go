@@ -10,10 +10,10 @@ import (
 type spread struct {
 	// spares is how many of the spare lanes are wanted.
 	spares atomic.Uint32
+	rate   atomic.Int64 // of its commands, a second, smoothed
 
-	// The watcher owns the rest: the commands since the last sweep, and their smoothed rate.
+	// The watcher owns the rest: the commands since the last sweep.
 	commands int
-	rate     float64
 	dialAt   instant
 }
 
@@ -36,9 +36,10 @@ func (s *server) connFor(l lane, draw *uint32) *conn {
 // spare connections that it lacks. Only the watcher calls it.
 func (s *server) respread(took time.Duration, now instant) {
 	p := &s.spread
-	p.rate += (float64(p.commands)/took.Seconds() - p.rate) / 4
+	rate := (3*p.rate.Load() + int64(float64(p.commands)/took.Seconds())) / 4
+	p.rate.Store(rate)
 	p.commands = 0
-	spares := min(uint32(p.rate/laneRate), uint32(lanes-spareLane))
+	spares := min(uint32(rate/laneRate), uint32(lanes-spareLane))
 	p.spares.Store(spares)
 	if now < p.dialAt || s.down.Load() {
 		return

@@ -160,6 +160,10 @@ const (
 	// refuserRest is how long a server is avoided after it refused what another
 	// then answered. It may be cut off from its peers, and take 100 ms to refuse.
 	refuserRest = time.Second
+	// That takes one call in refusalShare, over about refusalSpan. Fewer are those that met a slow
+	// replica, which any server would have refused.
+	refusalShare = 32
+	refusalSpan  = 200 * time.Millisecond
 
 	// joinTries is how often the parts of a snapshot are asked for. Each try raises the session
 	// past what the last one saw, so the next nearly always agrees.
