@@ -31,11 +31,21 @@ The older rule, by which a node asks again for a late write, stays. Stock and ea
 
 - After a timeout, a session's next write waits about 350 ms. After a cancellation it waits up to 2.1 s.
 - A client whose clock is over 2 s slow pays one more trip, once.
-- A usual write has five more bytes from its client, and a time in its message to the replica.
+- A usual write has five more bytes from its client, and a time in its message to the replica. A token's structure has 16 more bytes.
+
+No cost to the usual call could be told from noise, on a busy machine. These compare d34f3f3a with its parent:
+
+| measure | before | after |
+| --- | --- | --- |
+| `BenchmarkCalls/Set` on one core, median and range of five | 3,081 ns (2,631 to 3,095) | 2,937 ns (2,848 to 3,418) |
+| `BenchmarkCalls/Get`, likewise | 2,549 ns (2,533 to 3,099) | 2,407 ns (2,318 to 2,856) |
+| Nodes' user time for bookings. Two clusters of each build share two cores, for eight runs. | 24.8 and 24.1 s | 23.9 and 25.5 s |
+
+Eight earlier pairs, with one cluster of each build, all had the new one's user time higher, by 3 to 15%. A profile of the worst put 0.15% in the token's code, and found the rest spread over ticks, system calls and allocation. Two clusters of one build differ as much, so the table's runs were made. A quiet machine should settle it.
 
 ## Checks
 
-The simulator's callers give 15% of their calls deadlines, on the same keys as all others. Some send two copies of an append that arrive on either side of the deadline, and go on at once. The oracle forbids the first append to follow the second. `cmd/mutants deadlines` has seven flaws. `test/witness` gives up a delete, takes a hold, and then delivers the delete. The clients' shared stories keep a decision back until another service has made the next.
+The simulator's callers give 15% of their calls deadlines, on the same keys as all others. Some send two copies of an append that arrive on either side of the deadline, and go on at once. The oracle forbids the first append to follow the second. The stories catch each of the seven flaws of `cmd/mutants deadlines`. Random schedules alone caught a home that ignores the deadline at seed 61, and a node that ignores the token's part at seed 3. `test/witness` gives up a delete, takes a hold, and then delivers the delete. The clients' shared stories keep a decision back until another service has made the next.
 
 ## What is left
 
