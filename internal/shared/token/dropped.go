@@ -68,7 +68,7 @@ func (all *remnants) keep(sum, part *Token) {
 // makeRoom lists fewer recent writes, if that keeps t and so many more characters within the promised size.
 func (t *Token) makeRoom(chars int) {
 	shorter := *t
-	for len(shorter.String())+chars > encoding.EncodedLen(promisedBytes) {
+	for len(shorter.appendSealed(nil))+chars > encoding.EncodedLen(promisedBytes) {
 		if shorter.nRecent == 0 {
 			return
 		}

@@ -66,3 +66,14 @@ func TestALabelShowsOnlyOnATokenWithoutValues(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendLeavesItsBufferOnTheStack(t *testing.T) {
+	allocations := testing.AllocsPerRun(10, func() {
+		var buf [200]byte
+		usual := Token{Cluster: 7, Now: 9}
+		usual.Append(buf[:0])
+	})
+	if allocations != 0 {
+		t.Errorf("it made %v allocations", allocations)
+	}
+}
