@@ -41,7 +41,7 @@ No cost to the usual call could be told from noise, on a busy machine. These com
 | `BenchmarkCalls/Get`, likewise | 2,549 ns (2,533 to 3,099) | 2,407 ns (2,318 to 2,856) |
 | Nodes' user time for bookings. Two clusters of each build share two cores, for eight runs. | 24.8 and 24.1 s | 23.9 and 25.5 s |
 
-Eight earlier pairs, with one cluster of each build, all had the new one's user time higher, by 3 to 15%. A profile of the worst put 0.15% in the token's code, and found the rest spread over ticks, system calls and allocation. Two clusters of one build differ as much, so the table's runs were made. A quiet machine should settle it.
+Eight earlier pairs, with one cluster of each build, all had the new one's user time higher, by 3 to 15%. A profile of the worst put 0.15% in the token's code, and found the rest spread over ticks, system calls and allocation. Two clusters of one build differ as much, so the table's runs were made. The allocation was real, though it was first taken for noise too: `Token.Append` had come to call itself through a helper, so every buffer escaped to the heap. That is mended, and `TestAppendLeavesItsBufferOnTheStack` holds it. The figures are from before that, and none is from a quiet machine.
 
 ## Checks
 
