@@ -53,7 +53,7 @@ func TestACalendarLosesNoRecord(t *testing.T) {
 				}
 				buckets := c.next(now, &room)
 				for _, hash := range slices.Sorted(maps.Keys(due)) {
-					if slices.ContainsFunc(buckets, func(b table.Stretch) bool { return b.From <= table.CursorOf(hash) && table.CursorOf(hash) < b.End }) {
+					if slices.ContainsFunc(buckets, func(b table.Stretch) bool { return b.Has(table.CursorOf(hash)) }) {
 						if at := due[hash]; at >= now {
 							note(hash, at)
 						} else {

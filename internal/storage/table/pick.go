@@ -6,7 +6,16 @@ import (
 )
 
 // Stretch is the cursors from one up to another.
-type Stretch struct{ From, End uint64 }
+type Stretch struct {
+	From, End uint64
+	// Skipped has a bit for each eighth that is left out.
+	Skipped uint8
+}
+
+// Has reports whether the stretch has a cursor.
+func (st Stretch) Has(cursor uint64) bool {
+	return st.From <= cursor && cursor < st.End && st.Skipped>>(uint32(cursor-st.From)*8/uint32(st.End-st.From))&1 == 0
+}
 
 // Pick is Range for several short stretches, whose waits for memory overlap. It visits only the records
 // that are wanted, given their Flags and whether they expire, and returns how many it looked at.
@@ -50,7 +59,7 @@ func (t *Table) appendRefs(refs []slab.Ref, st Stretch) []slab.Ref {
 		for _, slot := range s.slots[s.seek(from):] {
 			if slot.tag() >= tag(st.End) {
 				return refs
-			} else if slot != 0 {
+			} else if slot != 0 && st.Has(uint64(slot.tag())) {
 				refs = append(refs, slot.ref())
 			}
 		}
