@@ -59,7 +59,7 @@ func (n *gatewayNetwork) Ask(to topology.NodeID, shard keyspace.Shard, req *wire
 	}
 }
 
-func (n *gatewayNetwork) Ping(to topology.NodeID) { n.ping(n.peer(to)) }
+func (n *gatewayNetwork) Ping(to topology.NodeID) { n.sound(n.peer(to)) }
 
 func (n *gatewayNetwork) AskForCut(to topology.NodeID) { n.sendCut(to, true) }
 
