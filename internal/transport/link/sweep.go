@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -37,7 +38,10 @@ func (c *connection) overdue(now sweeps) sweeps {
 
 // timeAnswer learns how late the peer's answers come.
 func (c *connection) timeAnswer(now sweeps) {
-	if took := sweeps(c.longestWait.Swap(0)); took != 0 && c.answered {
+	if c.longestWait.Load() == 0 { // a swap would wait for every fetch under way
+		return
+	}
+	if took := sweeps(c.longestWait.Swap(0)); c.answered {
 		c.peer.patience.Answered(took.span(), suspectAfter.span(), now.span())
 	}
 }
@@ -51,7 +55,8 @@ func (m *Mesh) sweep() {
 	var signalled []*connection
 	m.owner.Lock()
 	now := sweeps(m.now.Add(1))
-	for _, p := range m.peers {
+	for i, p := range m.listed {
+		m.fetchAhead(i)
 		if c := p.conn; c != nil {
 			c.timeAnswer(now)
 			switch {
@@ -72,6 +77,18 @@ func (m *Mesh) sweep() {
 	m.owner.Unlock()
 	for _, c := range signalled {
 		c.Flush()
+	}
+}
+
+// fetchAhead fetches the peers after the i-th, and their connections. They are cold at each sweep.
+func (m *Mesh) fetchAhead(i int) {
+	const ahead = 4
+	if i+2*ahead < len(m.listed) {
+		p := m.listed[i+2*ahead]
+		prefetch.Head(p, &p.nextDial)
+	}
+	if i+ahead < len(m.listed) && m.listed[i+ahead].conn != nil {
+		prefetch.Value(m.listed[i+ahead].conn)
 	}
 }
 
