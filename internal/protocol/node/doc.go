@@ -30,7 +30,7 @@
 //	watches                   feed
 //	scopes                    scopes
 //	mixed prefixes            mixed
-//	time and load             tick, pings, spacing, copyrate, loadpace, repairshare, steps
+//	time and load             tick, chores, workingset, pings, echo, spacing, copyrate, loadpace, repairshare, steps
 //	memory and disk           memory, limit, peak, reclaim, disk, journal, keep, resume, syncs
 //	recovery                  era, roll, witness, quorum, retired, judge
 //	reports                   status, lag, pingtimes, copyprogress

@@ -31,6 +31,8 @@ const (
 	settleStep, maxSettleStep = 16, 128
 	// A node in rounds does its chores about every choresEvery, for choreEntries in one rest.
 	choresEvery, choreEntries = 48 * ms, 1024
+	// Ticks take them back once none has finished for choresLast.
+	choresLast = 4 * choresEvery
 
 	// keysPerTick bounds the search for a prefix to about 0.1 ms of each tick.
 	keysPerTick = 2048

@@ -3,6 +3,8 @@ package replica
 import (
 	"math/bits"
 	"slices"
+	"strings"
+	"unsafe"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
@@ -21,9 +23,17 @@ func (o *origin) roomFor(bytes int) *[]byte {
 		return new(make([]byte, 0, bytes))
 	}
 	if cap(o.room) < bytes {
-		o.room = make([]byte, 0, max(bytes, 1<<bits.Len64(uint64(min(o.logBytes(), maxChunkBytes-1)))))
+		o.room = newChunk(max(bytes, 1<<bits.Len64(uint64(min(o.logBytes(), maxChunkBytes-1)))))
 	}
 	return &o.room
+}
+
+// newChunk returns an empty slice with room for so many bytes. A Builder's is the only memory that Go does not zero first.
+func newChunk(bytes int) []byte {
+	var b strings.Builder
+	b.Grow(bytes)
+	b.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(b.String()), bytes)[:0]
 }
 
 // expectBytes fetches where the next entries will lie.
