@@ -2,10 +2,11 @@
 
 # Measurements
 
-14 entries of [the journal](../README.md).
+15 entries of [the journal](../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
+| [A kill at the peak, on sixty machines](a-kill-at-the-peak-on-sixty-machines.md) | why a machine's death at 4.4 million operations a second aborts bookings, and where nodes spend their time | open |
 | [Breaking the short paths and homes](breaking-the-short-paths-and-homes.md) | an independent model's attempt to make pools, shared reads, images, conversion and homes give a wrong answer | open |
 | [Checks of 4c0be370](checks-of-4c0be370.md) | the last checks of the fixes, and timed tests beside a busy disk | open |
 | [Figures on one machine](figures-on-one-machine.md) | every run beside Valkey, with its commit | current |

@@ -23,7 +23,7 @@
 | [A cluster that was put back from backups went on deciding](decisions-after-a-restore.md) | a cluster from copied files went on deciding | fixed, but for snapshots of volumes |
 | [Decisions after a start from copies](decisions-after-a-start-from-copies.md) | writes and holds that were lost after directories were moved | fixed in part |
 | [Two deletes that a result did not overrule](deletes-that-a-result-did-not-overrule.md) | a message's hold, and a decided delete, that an earlier `DEL` undid | the second is fixed; an attempt at the first failed |
-| [Five ways to lose a decision](five-ways-to-lose-a-decision.md) | a decision that was given up, two deletes, a forgotten `EXPIRE`, and a message above a set | three fixed, one in part; one cannot be |
+| [Five ways to lose a decision](five-ways-to-lose-a-decision.md) | a decision that was given up, two deletes, a forgotten `EXPIRE`, and a message above a set | four fixed, one of them for calls with deadlines; one cannot be |
 | [Halts and receipts follow a key](halts-follow-a-key.md) | holds granted twice, and needless halts, after changes of home, scope or region | fixed |
 | [Late and early writes beside decisions](late-and-early-writes-beside-decisions.md) | a delete that leads the clock, a delayed decision, and a write below a mend | open |
 | [Receipts kept whole replies, without limit](receipts-that-kept-whole-replies.md) | calls that changed nothing filled memory and disks | fixed, but for short replies |

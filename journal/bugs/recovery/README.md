@@ -2,7 +2,7 @@
 
 # Bugs: recovery and membership
 
-127 entries of [the journal](../../README.md).
+128 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -28,6 +28,7 @@
 | [A held floor that status did not show](a-held-floor-in-status.md) | a lag that status did not show | fixed |
 | [A hold that a restore gave up](a-hold-that-a-restore-gave-up.md) | an earlier delete that erases a hold after two disks are restored | open |
 | [A joined token from just after a backup read stale](a-joined-token-from-just-after-a-backup.md) | dropped times that no replica saw | fixed |
+| [A kill at the peak](a-kill-at-the-peak.md) | a crash beside a starved machine stopped the groups that the two shared, and aborted bookings all over the region | fixed |
 | [A large response left a browser a stream's mark](a-large-response-that-marked-a-browser.md) | a browser that lost its fallbacks to one large file | fixed only for one write with no length |
 | [A change of scope hid a loss](a-loss-and-a-change-of-scope.md) | a miss in place of `LOST` | fixed; a needless `LOST` is open |
 | [A loss in another region](a-loss-elsewhere.md) | `LOST` for a session that needed nothing of it | open |

@@ -2,13 +2,14 @@
 
 # Bugs: writes and messages
 
-55 entries of [the journal](../../README.md).
+56 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [Writes of new keys were refused once tombstones were on disk](a-bound-taken-for-a-write.md) | refusals once tombstones were on disk | fixed |
 | [A burst of atomic writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
 | [A busy connection's prompt writes were refused](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
+| [A change of TTL just after a prefix gets a home misses its region's write](a-change-of-ttl-just-after-a-prefix-gets-a-home.md) | a plain `EXPIRE` or `GETEX` that reads in a new home before that has the other regions' writes | open |
 | [A far snapshot took on a forged time](a-claim-in-a-far-snapshot.md) | a forged time that reached honest sessions through a scope | fixed |
 | [A late copy of a replaced write erases a fill](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | fixed, up to a limit |
 | [A `DEL` got `ERR` and deleted some keys](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
@@ -29,7 +30,7 @@
 | [A redelivery erased a later fill](a-redelivery-that-erased-a-fill.md) | reading before a message's write | fixed |
 | [A retry after a fallback was another write](a-version-that-moved-after-a-fallback.md) | a retry that was another write | fixed |
 | [A write lost to its session's earlier, unanswered one](a-write-after-an-unanswered-one.md) | a cancelled write that beat its session's next | fixed |
-| [A write that waits behind far decisions undoes later ones](a-write-behind-far-decisions.md) | an abandoned pipeline that undoes later writes | open; two fixes refused sound writes |
+| [A write that waits behind far decisions undoes later ones](a-write-behind-far-decisions.md) | an abandoned pipeline that undoes later writes | fixed |
 | [A replica showed a write without the one that beat it](a-write-that-its-past-beats.md) | a stale read at a replica that was behind the floor | fixed |
 | [A write that was held for ever](a-write-that-was-held-for-ever.md) | a write that got no answer while its shard lacked room | fixed |
 | [A write yielded to one that nobody could read](a-yield-to-a-hidden-write.md) | what may end a wait after a stall | fixed |

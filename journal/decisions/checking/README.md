@@ -2,7 +2,7 @@
 
 # Decisions: checking
 
-38 entries of [the journal](../../README.md).
+39 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -26,6 +26,7 @@
 | [The client's and generator's CPU goes on waking up](client-and-generator-cpu.md) | where the client's CPU goes, and the echo as a floor | open |
 | [Checking the promises from outside](fault-suite.md) | checking the promises on real processes | current |
 | [Independent checks of the promises](final-check.md) | independent checks of the promises | current |
+| [Four assumptions about outside things](four-assumptions-about-outside-things.md) | what running btrfs, redis-py 8.2 and django-redis showed about code that was written from their documents | current |
 | [Four rare schedules](four-rare-schedules.md) | four failing seeds, traced | current |
 | [A load generator that shares its cores](generator-beside-servers.md) | a cheap load generator | current |
 | [Invariants, and scripts that show messages](invariants-and-scripts.md) | what test builds assert, and transcripts free of timing | current |

@@ -2,21 +2,24 @@
 
 # Decisions: clients
 
-24 entries of [the journal](../../README.md).
+27 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A lone call wakes fewer threads](a-lone-call.md) | what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved | open |
+| [Clients no longer read or build a token's bytes](an-opaque-token.md) | the texts that clients join in place of building tokens, the label for rows, and what earlier clients allow | current |
 | [Routing and connections in the client](client-connections.md) | routing, and sharing connections | current |
 | [Leaving a silent server](client-failover.md) | leaving a silent server | replaced by [go-client-silence](go-client-silence.md) |
 | [A browser's token in cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
 | [Decisions in the clients](decisions-in-the-clients.md) | typed decisions, their fakes, Django's counters, and what they cost | current |
+| [Every copy of a write has a deadline](every-copy-of-a-write-has-a-deadline.md) | how a write that was given up is kept from undoing its session's next, what that costs, and what is left | current |
 | [Fakes that show a dropped token, and the wait in a span](fakes-and-spans.md) | fakes that show a dropped token | current |
 | [Rolling tokens out, and finding one that is dropped](finding-a-dropped-token.md) | rollouts, clients' names, `WP.TOKEN` and a store for express-session | current |
 | [Silence and slowness in the Go client](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
 | [Handles in Node.js, and streams without trailers](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
 | [A message's ID fixes the write's version](ids-from-messages.md) | making a redelivery the same write | replaced in part by [servers-stamp-messages](../protocol/servers-stamp-messages.md) |
 | [Keeping clients off a node that cannot serve](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
+| [Clients leave a starved machine](leaving-a-starved-machine.md) | how the Go client finds that its nearest server's machine is starved, and where it goes | current |
 | [Why the Go client is not a module of its own](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |
 | [Which region is a client's own](own-region.md) | which servers may answer a read with no token | current |
 | [The Python client](python-client.md) | one core for blocking and asyncio calls | current |

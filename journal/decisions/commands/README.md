@@ -2,7 +2,7 @@
 
 # Decisions: commands
 
-20 entries of [the journal](../../README.md).
+21 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -10,6 +10,7 @@
 | [Five faults around atomic writes](atomic-writes-under-load.md) | marks that erased fills, full keys and large records | current; its [bursts](../../bugs/writes/a-burst-of-atomic-writes.md) and [crowds of reads](../../bugs/storage/tokens-that-nobody-can-cover.md) are fixed |
 | [Atomic writes](atomic-writes.md) | writing keys on several shards together | current, but [listings](../../bugs/writes/listings-and-atomic-writes.md) and [expiries](../../bugs/writes/expiries-in-a-transaction.md) now follow them |
 | [Changing a TTL](changing-a-ttl.md) | `EXPIRE` that revives nothing | open: [a late extension](../../bugs/writes/an-expiry-against-an-extension.md) |
+| [Decisions side by side](decisions-side-by-side.md) | a connection's plain decisions share their trips, and which of them may pass each other | current |
 | [Writes that race a load](disputed-writes.md) | a write that races a load | replaced by [values and hints](../../../docs/design.md#rows-of-a-database) |
 | [Errors that clients resend](errors-that-clients-resend.md) | why a write without an ID gets `TIMEOUT` | current, but [`EXEC` is now whole](../../bugs/writes/expiries-in-a-transaction.md) |
 | [Export and import](export-and-import.md) | backups and migration beside live writes | current |

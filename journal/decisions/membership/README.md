@@ -2,7 +2,7 @@
 
 # Decisions: membership and operation
 
-15 entries of [the journal](../../README.md).
+16 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -14,6 +14,7 @@
 | [A council that keeps nothing on disk](control-plane.md) | a Raft quorum that keeps nothing on disk | current |
 | [Counting commands](counting-commands.md) | cheap counters and a slow log | current |
 | [Explaining a loss](explaining-a-loss.md) | how `LOST`, status and `waypoint token` give the cause | current |
+| [Leaving a starved node](leaving-a-starved-node.md) | replicas move off a node that keeps standing still, one node at a time | current |
 | [Naming a node that stands still](naming-a-sick-node.md) | a node that stalls, and looked healthy | current |
 | [Only an operator founds a cluster, a region or a group](only-an-operator-founds.md) | why `waypoint init` is a command | current |
 | [Moving seats: a target, and steps toward it](placement.md) | moving replicas step by step | current |

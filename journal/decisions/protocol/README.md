@@ -2,7 +2,7 @@
 
 # Decisions: the protocol and tokens
 
-19 entries of [the journal](../../README.md).
+23 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -10,7 +10,9 @@
 | [A gateway of commands](a-gateway-of-commands.md) | calls apart from replicas, and a state machine for each command | current |
 | [A hot key's writes are pooled](a-hot-keys-writes-are-pooled.md) | a coordinator logs only the highest of the writes of one key that arrive together | current |
 | [A key is either homed or free](a-key-is-homed-or-free.md) | every write of a key that takes decisions is made in its home, behind a fence | open |
+| [A lock carries its data](a-lock-carries-its-data.md) | plain decisions poll their region, so that a lock never arrives ahead of what it guards | current |
 | [A replica in parts](a-replica-in-parts.md) | recovery behind one check, and a read rule for outsiders | current |
+| [A value in each region](a-value-in-each-region.md) | `home set --each-region`, as a scope that each node takes to be its own region's | current |
 | [Cluster time under queues](clock-under-queues.md) | keeping cluster time while links queue | current |
 | [Commands on one key](commands-on-one-key.md) | Redis's commands as pure functions, and the stored form of collections | current |
 | [Decisions: Paxos out of ordinary writes](decisions.md) | conditional writes and counters, by Paxos out of ordinary writes | open |
@@ -20,8 +22,10 @@
 | [Copies of hot keys, forwarding, or going straight to a seat](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
 | [The list of latest writes in a token](latest-writes-in-tokens.md) | why a token lists its latest writes | current |
 | [Three planes between regions, or one crossing](one-crossing.md) | three streams between regions, or one | current |
+| [One feed of changes, which reads as a client does](one-feed-of-changes.md) | how watches hear of a change once it is visible, at 600 nodes, and what else can stand on that | current |
 | [Keeping some keys in some regions](scopes.md) | keeping some keys in some regions alone | open |
 | [Scripts](scripts.md) | Lua under a limit of work, and the flaws of its compiler | current |
 | [Servers stamp messages](servers-stamp-messages.md) | why a server dates each message | current |
+| [Several keys of one tag](several-keys-of-one-tag.md) | decisions on up to 16 keys, and how their results become visible together | current |
 | [Why a check on one shard, with a 2-of-3 watermark](why-this-protocol.md) | why a read checks one shard, with a watermark of two in three | current |
 | [Wrong wall clocks, and suspended machines](wrong-wall-clocks.md) | wrong clocks and suspended machines | replaced in part by [waiting-for-witnesses](../restarts/waiting-for-witnesses.md) |

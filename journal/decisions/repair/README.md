@@ -2,11 +2,12 @@
 
 # Decisions: links and repair
 
-24 entries of [the journal](../../README.md).
+26 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A share for repair](a-share-for-repair.md) | one queue and one share for backlogs and copies | open |
+| [A slow link gets a detour](a-slow-link.md) | how replicas find that a third region has their writes sooner, and why two of three streams make way | current |
 | [A busy stream between regions keeps to the relays](a-stream-that-stayed-off-the-relays.md) | why a trial of the relays ends by the bytes between two sweeps, and not by one batch's size | current |
 | [A trunk's acknowledgements ride with its data](acknowledging-with-data.md) | fewer packets between regions, and what idle lanes cost | current |
 | [Slowing writers to the pace of other regions](back-pressure.md) | holding writers to the pace of other regions | open |
@@ -29,4 +30,5 @@
 | [Repair only for someone who waits](repair-on-demand.md) | asking neighbours only when someone waits | current |
 | [Slack in the second after healing](slack-after-healing.md) | where that second goes | current |
 | [Spreading a rebuild](spreading-a-rebuild.md) | a dead machine's replicas, which one machine took | open |
+| [Streams that are out of step](streams-that-are-out-of-step.md) | what the 100,000 repairs of a healthy minute were, and the rule that ends them | current |
 | [Trunks: a backlog within a second of healing](trunks.md) | moving a backlog within a second of healing | current |

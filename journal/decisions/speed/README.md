@@ -2,7 +2,7 @@
 
 # Decisions: speed and overload
 
-37 entries of [the journal](../../README.md).
+40 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -29,6 +29,7 @@
 | [One link for a machine](one-link-for-a-machine.md) | the relay, and rounds of the machine | current |
 | [What fills a machine's only node](one-node-on-a-machine.md) | why a lone node that forwards fills first | open |
 | [One thread until it is busy](one-thread-until-busy.md) | how many threads a node uses | current |
+| [A write takes three messages in a row, and why not two](peers-vouch-for-a-write.md) | peers acknowledge a usual write straight to its entry node; why the entry node does not send it to all three replicas | current |
 | [Trying a slow replica with pings](pings-for-a-slow-replica.md) | a replica that crawls stays avoided until its pings are quick | current |
 | [Reads on every core](reads-on-every-core.md) | a shared lock, combined writes and spare connections, and why not partitions | open |
 | [Refusing at once what would wait in vain](refusing-at-once.md) | calls across a cut, or to a dead group | open |
@@ -37,9 +38,11 @@
 | [Rounds that never ended](rounds-that-never-ended.md) | a busy moment that left nodes in rounds for good | open |
 | [Rounds](rounds.md) | batching when CPU is short | current without a relay, which [sets its own](one-link-for-a-machine.md#rounds-of-the-machine) |
 | [Rounds that end when they are full, and a profile for the compiler](shorter-rounds.md) | rounds that end when they are full | open |
+| [Slow is not overloaded](slow-is-not-overloaded.md) | why sessions were turned away by machines that had processors to spare | current |
 | [Looking for the tail, and for half the CPU](tail-at-high-load.md) | the search for the tail | open |
 | [Whom to compare a slow server with](the-right-witness.md) | whom a slow server is compared with, in all three clients | open |
 | [A short path for the usual read](the-usual-read.md) | reads go in frames of small items, past the machinery of other calls | current |
 | [Turning sessions away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [Serving a session only once its past has arrived](waiting-for-arrival.md) | sessions that crossed as a cut began, and could go on nowhere | current |
 | [What sets the tail on full machines](what-sets-the-tail.md) | priorities, rounds and moving clients, tried on full machines | open |
+| [Where a crossing between two nodes waits](where-a-crossing-waits.md) | the stages of a message between nodes at the peak, and what other rounds and schedules do to them | current |
