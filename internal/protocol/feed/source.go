@@ -207,7 +207,9 @@ func (s *source) publishRead(op *gateway.Op, st *step) {
 		if marked { // its commit record is in another shard, which tells this one nothing
 			s.note(&note{key: key, cause: byMark})
 		}
-		if why == byMark && read == stateOf(&own, now) || !s.remember(key, read) {
+		// A mark changes nothing by itself, but for a fill that it spoils.
+		unchanged := why == byMark && read == stateOf(&own, now) && own.Flags != mvcc.Dead|mvcc.Filled
+		if unchanged || !s.remember(key, read) {
 			continue
 		}
 		change := wire.KeyChange{Key: key}

@@ -15,6 +15,7 @@ var feedMutants = []mutant{
 	{"depsNotAwaited", tap, "r.Deps(&due.View)", ""},
 	{"noRecount", feedSource, "store.Recount(newcomers{s})", ""},
 	{"marksNotPolled", feedSource, "if marked {", "if marked && false {"},
+	{"marksSpoilNoFill", feedSource, " && own.Flags != mvcc.Dead|mvcc.Filled", ""},
 	{"safeNotAwaited", feedSource, "due.Safe > to.View[due.Origin]", "false"},
 	{"failedReadForgotten", feedSource, "s.note(&note{key: string(key), cause: st.causes[string(key)]})", "_ = key"},
 	{"expiriesUnheard", feedSource, "|| !s.remember(key, read)", "|| why == byDeadline || !s.remember(key, read)"},
