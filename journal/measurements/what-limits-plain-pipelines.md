@@ -29,7 +29,7 @@ All of these were judged on paper.
 | --- | --- |
 | Give each write a guessed stamp of the one before as its dependency, and answer `TIMEOUT` for one that commits later than its guess | It breaks no promise, since such a write is not acknowledged. But a stall of a few milliseconds would then fail writes that succeed today. A guess far enough ahead delays every reader instead. |
 | Hold each shard's time back until its writes have come | Readers would wait for another session's writes, and for a timeout if its node died. |
-| Stamp a run as one across the shards of a replica set | It helps only a cluster of three nodes, and repair, copies and flow control would each have to keep the run whole. |
+| Stamp a run as one across the shards of a replica set | Repair, copies and flow control would each have to keep the run whole; see [below](#a-second-look). |
 | Put the values in the marks, and release them with one entry for each shard | This is still the way to halve the cost. It changes a key's stored history. |
 
 ## One round fewer
@@ -45,3 +45,45 @@ Thousands a second on one connection, by `bench/compare.sh --keys 100000 pipelin
 | `DEL`, 128 deep | 36.5; 26.6; 42.0 | 26.2; 40.3; 40.3 | 117 to 196 |
 
 Only the first row's ranges lie apart. In the calmest turn the three were 0.41, 0.39 and 0.21 of Valkey's, so **the aim is missed** by as much as before.
+
+## A second look
+
+At 731a0334, in three turns with Valkey on a quiet 32-core machine, by `bench/compare.sh --keys 200000`. Three scenarios ran at once, on cores of their own. **Every target is still missed.**
+
+| | Waypoint | Valkey | ratio of the medians | target |
+| --- | --- | --- | --- | --- |
+| `SET`, 16 deep, thousands a second | 14.5; 14.4; 14.3 | 30.2; 33.9; 40.7 | 0.42 | 1 |
+| `SET`, 128 deep | 48.2; 47.4; 46.9 | 96.2; 94.7; 108.0 | 0.49 | 1 |
+| `DEL`, 128 deep | 41.7; 41.2; 42.9 | 157; 169; 169 | 0.25 | 1 |
+| stock clients on three nodes, thousands of operations for each CPU-second | 19.5; 19.7; 18.9 | 22.1; 21.9; 22.0, on nine | 0.89 | 1.2 |
+| on nine nodes | 9.0; 8.9; 8.7 | the same | 0.40 | 0.6 |
+| pipelined and direct, at 400,000 a second | 139; 142; 139 | 138; 138; 139 | 1.01 | 2 |
+
+**The last row measures little.** From 300,000 a second on, both sides use nearly all of their three cores at any rate, and batch more as it rises. So each scores about a third of the rate. Only the highest rate can tell them apart.
+
+**Stock clients are bound by the kernel.** Sending, reading and sleeping took about 60% of nine nodes' time. A forwarded call has three wake-ups where Valkey's has one, and two calls in three are forwarded, so 0.43 is about the most that nine nodes can do without making calls wait for each other.
+
+One call at a time took, as the median of each turn in µs, on three nodes:
+
+| | 1ffc78c8 | 731a0334 |
+| --- | --- | --- |
+| the Go client's `Get` | 153; 148; 148 | 139; 163; 135 |
+| its `Set` | 359; 355; 345 | 311; 373; 335 |
+| plain `GET` | 287; 271; 287 | 271; 263; 279 |
+| plain `SET` | 487; 487; 503 | 471; 455; 431 |
+| plain `DEL` | 895; 871; 927 | 927; 935; 927 |
+
+A wake-up takes about 70 µs there, and those are 2, 4 to 5, 4, 6 to 7 and 13 of them. So a plain write's own instructions hardly count, and its second round was left on the long path.
+
+### Why a run still has marks
+
+A client in cluster mode splits its pipeline by node, so all of a run's keys are in one replica set at any size of cluster. The entry node could log them all, with rising stamps, and send them in one batch. If each peer stored that batch whole, and stamped it above the latest time that any of those shards has closed, the order would hold with one entry for each key. By the cost of `WP.SET`s, that should about reach Valkey's rate.
+
+It fails when a peer cannot store all of it. One of its replicas may be rejoining, or a link may break, after which each shard's log is sent again by itself. A log cannot take an entry back. So either the later writes show without the earlier, or one shard's trouble stops the others' logs. The manual promises the order with no such exception.
+
+Any other way must keep every shard's time from passing a write that has yet to come. No one node can do that, by design. So it needs an entry on two replicas of each shard first, which is a mark. One entry could mark all of a shard's keys, or marks could hold the values. Each saves at most the logging of one entry of two, since the store still has to join both. The entry node's profile is still flat: settling has 20%, screening and logging 20%, and allocation 6%.
+
+| also rejected, on paper | why |
+| --- | --- |
+| Write a lone plain `SET` along with its first round, and again if that finds a higher version | Readers with older tokens could see the value, then the other, then the value again. |
+| Answer a `DEL` of an absent key from its first round | Its tombstone also ends the fills that are under way. |

@@ -1,8 +1,9 @@
 // Package usual is the short path of the usual read: up to MaxKeys small values, for a token that
 // nothing is wrong with. Such a read asks no question that only a rare call needs. Whatever is
-// not usual, or stops being so, is left to the general machinery of package gateway.
+// not usual, or stops being so, is left to the general machinery of package gateway. The usual
+// write shares its Summary and that rule, and is described here too.
 //
-// # Steps
+// # Steps of a read
 //
 //  1. The node's [Summary] admits the token.
 //  2. If the node holds all the keys, a [Reader] answers on the spot. Readers change nothing, so
@@ -16,7 +17,23 @@
 // A plain read must see all that the region has acknowledged. So its items always go to their
 // replicas, which first hear from a peer.
 //
+// # Steps of a write
+//
+// It sets or deletes one key, and needs no round of reading.
+//
+//  1. The Summary admits its token. The gateway fixes its version, and sends a wire.UsualWrite to one
+//     of the key's replicas, its coordinator; see gateway/usualwrite.go.
+//  2. That one finds nothing special about itself or the key. It logs the write, journals it and
+//     sends it to both peers; see replica/usualwrite.go.
+//  3. Each peer stores it, which commits it, and vouches for it to the gateway; see replica/vouch.go.
+//  4. The word of both peers ends the write, or else the coordinator's wire.Ack. The token then lists it.
+//
 // # Invariants
+//
+// The short path only ever succeeds. At any moment a call can be spelled out, into what the long path
+// would have had by then. So a new rule goes on the long path, and the short one turns away the calls that it is about.
+//
+// A write is acknowledged once all three replicas have it, or two and the coordinator's disk.
 //
 // This package decides nothing about what a read may show. That is package readrule's alone.
 //
@@ -36,7 +53,8 @@
 //
 // An object with parts and a request for each call cost twice as much, mostly in waits for memory.
 // Frames that go round the links would have to do without the links' order, on which dictionaries,
-// mixed prefixes and scopes rely. See journal/decisions/speed/the-usual-read.md.
+// mixed prefixes and scopes rely. A write that went straight to all three replicas would let a paused
+// one stop its peers' time. See the-usual-read.md and peers-vouch-for-a-write.md in journal/decisions/speed.
 package usual
 
 import (
