@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -27,6 +28,9 @@ func (m *Settled) walk(c *codec) {
 			c.at += size
 			c.require(size > 0)
 		} else {
+			// The records lie all over the store.
+			next := m.Records[min(i+3, len(m.Records)-1)].Value
+			prefetch.Slice(next[:min(len(next), table.WarmValueBytes)])
 			c.buf = table.Append(c.buf, r.Key, &r.Record)
 		}
 		if r.Packed || keyspace.Reserved(r.Key) {
