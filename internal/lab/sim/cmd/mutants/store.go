@@ -1,6 +1,7 @@
 package main
 
 const (
+	calendar  = "storage/mvcc/calendar.go"
 	plain     = "storage/mvcc/plain.go"
 	settle    = "storage/mvcc/settle.go"
 	shortcuts = "storage/mvcc/shortcuts.go"
@@ -23,4 +24,7 @@ var storeMutants = []mutant{
 	{"overwriteHigher", shortcuts, " || !old.Version.Less(write.Version)", ""},
 	{"forgetLosersDot", shortcuts, "all.addLower(write.Version, &dot)", "_ = dot"},
 	{"forgetBeatenDots", shortcuts, "\tw.prior(old.Version, &prior)\n\tw.dots(itemBeaten, &beaten)\n", ""},
+	{"forgetAnEighth", calendar, "c.eighths[i] |= eighth", "c.eighths[i] = eighth"},
+	{"splitWrongEighths", calendar, "c.eighths[i/2]>>(i%2*4)", "c.eighths[i/2]"},
+	{"joinHalfTheEighths", calendar, "\tb |= b >> 1\n", ""},
 }
