@@ -18,13 +18,14 @@ type reply struct {
 	from *server
 	// status says that head is a simple string.
 	status bool
-	// tokenWait is what the server said of the wait for the token.
-	tokenWait time.Duration
+	// tokenWait is what the server said of the wait for the token, and travel of that for
+	// another region. Without a trace only the latter is told, and comes as tokenWait.
+	tokenWait, travel time.Duration
 }
 
 func (r *reply) copyFrom(o *reply) {
 	r.head, r.rest = append(r.head[:0], o.head...), append(r.rest[:0], o.rest...)
-	r.err, r.from, r.tokenWait = o.err, o.from, o.tokenWait
+	r.err, r.from, r.tokenWait, r.travel = o.err, o.from, o.tokenWait, o.travel
 }
 
 // call is one command. Once sent, it may sit in the queues of several

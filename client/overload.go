@@ -70,7 +70,7 @@ func (b *batch) noteWait() {
 
 func (b *batch) longestWait() (waited time.Duration) {
 	for i := range b.calls {
-		waited = max(waited, b.calls[i].tokenWait)
+		waited = max(waited, b.calls[i].tokenWait, b.calls[i].travel)
 	}
 	return waited
 }

@@ -17,7 +17,7 @@ type Call struct {
 	// forwarding, queueing and retries.
 	Waited time.Duration
 	// TokenWait is the part of Waited that replicas spent waiting for the token's
-	// writes, or servers for the region of a scope, as they reported it over all attempts.
+	// writes, as they reported it over all attempts. A trip to a key's home is no part of it.
 	TokenWait time.Duration
 	// Attempts is how often the call was sent, with retries and second copies.
 	Attempts int

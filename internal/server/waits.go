@@ -11,15 +11,15 @@ import (
 type waits uint8
 
 const (
-	farWaits waits = iota + 1
-	allWaits
+	farWaits waits = 1 << iota
+	tokenWaits
 )
 
 // wpWaits asks for "+WAITED microseconds" before the reply of each later WP.* command
-// that waited for its token or for another region, or with FAR only the latter. A
-// connection that has not asked never gets it.
+// that waited for its token, or with FAR for another region. A connection that has asked
+// for both is told of the latter by "+TRAVELLED". One that has not asked gets neither.
 func (c *conn) wpWaits(args [][]byte) error {
-	told := allWaits
+	told := tokenWaits
 	if len(args) == 2 && is(args[1], "FAR") {
 		told = farWaits
 	} else if len(args) > 1 {
@@ -28,9 +28,9 @@ func (c *conn) wpWaits(args [][]byte) error {
 	c.submit()
 	c.await(func() bool {
 		if c.unfinished() == 0 {
-			c.tellsWaits = max(c.tellsWaits, told)
+			c.tellsWaits |= told
 		}
-		return c.tellsWaits >= told
+		return c.tellsWaits&told != 0
 	})
 	c.out = resp.AppendOK(c.out)
 	return nil
@@ -38,15 +38,22 @@ func (c *conn) wpWaits(args [][]byte) error {
 
 // appendWait needs c.mu.
 func (c *pipeline) appendWait(dst []byte, r *request, now time.Duration) []byte {
-	var waited time.Duration
-	switch {
-	case r.Far && c.tellsWaits >= farWaits:
-		waited = now - r.began
-	case c.tellsWaits == allWaits:
-		waited = r.TokenWait.Duration()
+	if c.tellsWaits&tokenWaits != 0 {
+		dst = appendNotice(dst, "+WAITED ", r.TokenWait.Duration())
 	}
+	switch {
+	case !r.Far:
+	case c.tellsWaits == farWaits:
+		dst = appendNotice(dst, "+WAITED ", now-r.began)
+	case c.tellsWaits&farWaits != 0:
+		dst = appendNotice(dst, "+TRAVELLED ", now-r.began)
+	}
+	return dst
+}
+
+func appendNotice(dst []byte, word string, waited time.Duration) []byte {
 	if waited == 0 {
 		return dst
 	}
-	return append(strconv.AppendInt(append(dst, "+WAITED "...), waited.Microseconds(), 10), "\r\n"...)
+	return append(strconv.AppendInt(append(dst, word...), waited.Microseconds(), 10), "\r\n"...)
 }

@@ -32,4 +32,8 @@ func TestServerTellsTheWaitForAToken(t *testing.T) {
 	if _, _, err := west.Get(client.WithSession(t.Context(), client.NewSession()), "absent"); err != nil || last.TokenWait != 0 {
 		t.Errorf("a new session waited %v, error %v", last.TokenWait, err)
 	}
+	cluster.Home("set", "searches:", "us-east")
+	if _, err := west.Incr(client.WithSession(t.Context(), client.NewSession()), "searches:ada", 1, 0); err != nil || last.TokenWait > last.Waited/2 {
+		t.Errorf("of a trip of %v to a key's home, %v count as a wait for the token; error %v", last.Waited, last.TokenWait, err)
+	}
 }

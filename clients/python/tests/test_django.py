@@ -8,6 +8,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
+from threading import Event
 from typing import Any
 from uuid import uuid4
 
@@ -24,6 +25,7 @@ from waypoint._clock import Clock
 from waypoint._io import finish
 from waypoint._region import Region
 from waypoint._resp import Word, encode
+from waypoint.django.cache import WaypointCache
 from waypoint.django.sessions import SessionStore
 from waypoint.testing import Fake
 
@@ -125,6 +127,30 @@ def test_parallel_requests_add_once_and_lose_no_increment(cache: Any) -> None:
     with ThreadPoolExecutor(4) as threads:
         added, counts = zip(*threads.map(request, range(20)), strict=True)
     assert sum(added) == 1 and sorted(counts) == list(range(1, 21))
+
+
+def test_an_increment_from_afar_gets_its_turn(cluster: Cluster, session: Session) -> None:
+    def at(addrs: list[str]) -> Any:
+        return WaypointCache(addrs, {"KEY_PREFIX": "turns", "OPTIONS": {"fallback_after": 60}})
+
+    def count_at_home() -> int:
+        with Session():
+            made = 0
+            while not done.is_set():
+                home.incr("hits")
+                made += 1
+            return made
+
+    home, far, done = at(cluster.addrs), at([cluster.west]), Event()
+    home.set("hits", 0)
+    with ThreadPoolExecutor(2) as threads:
+        counts = [threads.submit(count_at_home) for _ in range(2)]
+        try:
+            for _ in range(3):
+                far.incr("hits")
+        finally:
+            done.set()
+    assert home.incr("hits", 0) == 3 + sum(count.result() for count in counts)
 
 
 def test_servers_may_be_listed_with_spaces() -> None:

@@ -18,6 +18,7 @@ from .._words import px_option, ttl_millis
 from ..client import Client
 from ..errors import WaypointError
 from . import _signed, _unsigned
+from ._turn import Turn
 
 _KEYS_PER_READ = 4096
 
@@ -154,17 +155,19 @@ class WaypointCache(BaseCache):
     def incr(self, key: str, delta: int = 1, version: int | None = None) -> Any:
         """Loses no concurrent increment. The sum must be signed, so it is stored by compare-and-set."""
         name = self.make_key(key, version)
-        stored = self.client.get(name)
-        if self._pickle_in(name, stored) is None:  # an `add` may have yet to reach this region
-            stored = self.client.do(name, "GET")
-        for _ in self._attempts():
-            if stored is None or (pickled := self._pickle_in(name, stored)) is None:
-                raise ValueError(f"Key '{key}' not found")
-            total, expected = pickle.loads(pickled) + delta, stored
-            signed = _signed.sign(name, pickle.dumps(total))
-            stored = self.client.do(name, "SET", signed, "IFEQ", expected, "GET", "KEEPTTL")
-            if stored == expected:
-                return total
+        with Turn(self.client, name) as turn:
+            stored = turn.wait()
+            if self._pickle_in(name, stored) is None:  # an `add` may have yet to reach this region
+                stored = self.client.do(name, "GET")
+            for _ in self._attempts():
+                if stored is None or (pickled := self._pickle_in(name, stored)) is None:
+                    raise ValueError(f"Key '{key}' not found")
+                total, expected = pickle.loads(pickled) + delta, stored
+                signed = _signed.sign(name, pickle.dumps(total))
+                stored = self.client.do(name, "SET", signed, "IFEQ", expected, "GET", "KEEPTTL")
+                if stored == expected:
+                    return total
+                turn.lost()
         raise _contended()
 
     def touch(self, key: str, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> bool:
