@@ -12,7 +12,7 @@ const clockSlack = second / 4
 
 // checkDecisions judges the shoppers' calls. One that got no answer may have been decided at any later time.
 func (r *run) checkDecisions() {
-	for _, p := range []promise{heldOnce, countedOnce, inOrder, cartWhole, decidedCausal, decidedAtLast} {
+	for _, p := range []promise{heldOnce, countedOnce, inOrder, cartWhole, decidedCausal, handedOver, together, decidedAtLast} {
 		r.verdict[p].moot = len(r.shopping) == 0
 	}
 	byKey := map[string][]*event{}
@@ -23,8 +23,16 @@ func (r *run) checkDecisions() {
 		if e.answered() && len(e.Tries) > 1 {
 			retried++
 		}
-		if e.Kind == lookUp && e.answered() {
-			r.require(decidedCausal, e.Number == 1, "an item was in a cart without the write before it", r.parent(e), e)
+		switch before := r.parent(e); {
+		case !e.answered():
+		case e.Kind == lookUp:
+			r.require(decidedCausal, e.Number == 1, "an item was in a cart without the write before it", before, e)
+		case e.Kind == guarded:
+			r.require(handedOver, e.Number == 1, "a baton arrived without the write before it", before, e)
+		case e.Kind == twins:
+			r.require(together, len(e.Items) == 2 && e.Items[0] == e.Items[1], fmt.Sprint("twins had the sizes ", e.Items), e)
+		case e.Kind == addition && e.Plain && before != nil:
+			r.require(inOrder, e.Number > before.Number, "a pipeline's increments changed places", before, e)
 		}
 	}
 	r.note(decidedAtLast, "%d were answered on a retry", retried)

@@ -38,6 +38,13 @@ func shopping(s *story) map[string]*Call {
 
 	c["lease"] = s.shop(lease, east, nil, "lease", 0)
 	c["next lease"] = s.shop(lease, east, nil, "lease", 0)
+
+	s.shop(pass, east, nil, "baton", 1)
+	c["guarded"] = s.shop(guarded, west, s.shop(pass, west, nil, "baton", 1), "data", 1)
+	c["twins"] = s.shop(twins, south, nil, "pair", 0, c["first"], c["first"])
+	c["head"] = s.shop(addition, west, nil, "counter", 1)
+	c["tail"] = s.shop(addition, west, c["head"], "counter", 2)
+	c["head"].Plain, c["tail"].Plain, c["tail"].Tries = true, true, c["head"].Tries
 	return c
 }
 
@@ -55,6 +62,9 @@ func TestDoctoredDecisionsAreCaught(t *testing.T) {
 		{"a stale decision", only(inOrder), func(c calls) { c["look"].Number = 1 }},
 		{"a stale read", only(decidedCausal), func(c calls) { c["peek"].Number = 1 }},
 		{"a missing dependency", only(decidedCausal), func(c calls) { c["item"].Number = 0 }},
+		{"a lock ahead of its data", only(handedOver), func(c calls) { c["guarded"].Number = 0 }},
+		{"half a decision", only(together), func(c calls) { c["twins"].Items[1]++ }},
+		{"a pipeline out of order", only(inOrder), func(c calls) { c["head"].Number, c["tail"].Number = 2, 1 }},
 		{"a lost item", only(cartWhole), func(c calls) { c["inventory"].Items, c["inventory"].Number = c["inventory"].Items[1:], 2 }},
 		{"a doubled item", only(cartWhole), func(c calls) { c["inventory"].Items[2] = c["first"].ID }},
 		{"a seat held twice", only(heldOnce), func(c calls) { c["rival"].Number = 0 }},

@@ -35,11 +35,15 @@ type tally struct {
 	add, size, items []string
 }
 
+// twinned is a counter that one decision keeps equal to a second key. Its name is their hash tag.
+const twinned = "{twins}"
+
 var tallies = []tally{
 	{"counter", []string{"INCR"}, []string{"GET"}, nil},
 	{"field", []string{"HINCRBY", "n", "1"}, []string{"HGET", "n"}, nil},
 	{"list", []string{"RPUSH"}, []string{"LLEN"}, []string{"LRANGE", "0", "-1"}},
 	{"set", []string{"EVAL", "redis.call('SADD', KEYS[1], ARGV[1]) return redis.call('SCARD', KEYS[1])"}, []string{"SCARD"}, []string{"SMEMBERS"}},
+	{twinned, []string{"EVAL", "redis.call('INCR', KEYS[2]) return redis.call('INCR', KEYS[1])"}, []string{"GET"}, nil},
 }
 
 type shopper struct {
@@ -78,8 +82,12 @@ func (s *shopper) step() {
 	sc, t := s.anyScope(), pick(tallies)
 	key := sc.key(fmt.Sprint(shopRow, t.name, int64(s.now()/talliesLast)))
 	switch n := rand.IntN(100); {
-	case n < 45:
+	case n < 38:
 		s.add(key, t)
+	case n < 40:
+		s.countInPipeline(everywhere.key(fmt.Sprint(shopRow, tallies[0].name, int64(s.now()/talliesLast))))
+	case n < 45:
+		s.handOver(everywhere.key(fmt.Sprint(shopRow, "baton", s.next(&s.calls))))
 	case n < 55 && len(s.sent) > 0:
 		s.repeat(pick(s.sent))
 	case n < 62:
@@ -120,6 +128,10 @@ func (s *shopper) add(key string, t tally) {
 			return
 		}
 		c.After, command = s.after, append(slices.Clone(command), fmt.Sprint(c.ID))
+	}
+	if t.name == twinned {
+		command = slices.Concat([]string{"WITH", "1", s.name(twinKey(key))}, command)
+		defer s.compareTwins(key)
 	}
 	s.used[key] = t
 	s.sent = append(s.sent[max(0, len(s.sent)-copiesKept):], sentAddition{c, s.decide(c, command...)})

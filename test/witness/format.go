@@ -101,15 +101,18 @@ const (
 	hold       kind = "hold"      // gets the seat's holder, or 0 and the seat
 	lease      kind = "lease"     // a hold that ends by its TTL
 	release    kind = "release"   // gets 1 if it ends the hold that it comes after
+	pass       kind = "pass"      // a plain decision that sets a baton, or takes it, and gets 1 if it does
+	guarded    kind = "guarded"   // a plain read that gets 1 if the note of a baton's giver is there
+	twins      kind = "twins"     // a snapshot of a tally and its twin, whose sizes are its Items
 )
 
 func (k kind) shops() bool {
-	return slices.Contains([]kind{addition, repetition, look, peek, inventory, note, hearsay, lookUp, hold, lease, release}, k)
+	return slices.Contains([]kind{addition, repetition, look, peek, inventory, note, hearsay, lookUp, hold, lease, release, pass, guarded, twins}, k)
 }
 
 // decides reports whether the key's home answers, wherever that is at the time.
 func (k kind) decides() bool {
-	return slices.Contains([]kind{addition, repetition, look, note, hold, lease, release}, k)
+	return slices.Contains([]kind{addition, repetition, look, note, hold, lease, release, pass}, k)
 }
 
 // timed reports whether the limit of a read holds.
@@ -164,7 +167,7 @@ func (c *Call) retryable() bool {
 	if c.Kind.shops() && strings.Contains(c.last().Outcome, "waypoint home set") { // see shopRow
 		return true
 	}
-	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY" || c.Plain && (word == "CLUSTERDOWN" || (word == "TIMEOUT" || word == "MASTERDOWN") && c.Kind.writes())
+	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY" || c.Plain && (word == "CLUSTERDOWN" || (word == "TIMEOUT" || word == "MASTERDOWN") && (c.Kind.writes() || c.Kind.decides()))
 }
 
 func (c *Call) last() try      { return c.Tries[len(c.Tries)-1] }

@@ -34,8 +34,8 @@ func (r *run) checkCalls(f faults, slack micros) {
 				r.fail(tokenSize, fmt.Sprint("a token of ", e.Token, " characters"), e)
 			}
 		}
-		if e.Kind == readBack || e.Kind.decides() {
-			continue // the first come from afar, and the record does not say when a home moved
+		if e.Kind == readBack || e.Kind == guarded || e.Kind.decides() {
+			continue // the first two have pasts from afar, and the record does not say when a home moved
 		}
 		limit, slowest := readLimit+slack, &slowestNear
 		if e.far != nil {

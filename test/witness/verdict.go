@@ -30,6 +30,8 @@ const (
 	inOrder
 	cartWhole
 	decidedCausal
+	handedOver
+	together
 	decidedAtLast
 	promises
 )
@@ -59,6 +61,8 @@ var wording = [promises][2]string{
 	inOrder:       {"a decision reflects all earlier ones", "decisions"},
 	cartWhole:     {"a cart has each item once", "carts"},
 	decidedCausal: {"decisions are in a token's past", "reads"},
+	handedOver:    {"a lock carries what it guards", "reads"},
+	together:      {"a decision's keys change together", "snapshots"},
 	decidedAtLast: {"no shopper's call aborts", "calls"},
 }
 
