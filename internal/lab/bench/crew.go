@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"runtime"
 	"sync"
+	"time"
 )
 
 // crew is the goroutines that run sessions. Each runs one after another, so that its stack
@@ -23,17 +25,25 @@ type crew struct {
 	sessions int
 	// own counts those among them that are no guests.
 	own               int
+	hired             int
 	called, dismissed bool
 }
 
-// maxIdle keeps a past overload from leaving many stacks for the collector to scan.
-const maxIdle = 2048
+const (
+	// maxIdle keeps a past overload from leaving many stacks for the collector to scan.
+	maxIdle = 2048
+	// longestTurn is well beyond the wait at which clients turn sessions away, so that they still see an overload.
+	longestTurn   = 250 * time.Millisecond
+	hiresPerYield = 64
+)
 
 type worker struct {
 	session
 	trip  trip
 	route route
 	call  chan struct{}
+	// yields has it await a processor before its first session, and so before another is hired.
+	yields bool
 }
 
 // assign starts a session, unless too many are under way.
@@ -71,11 +81,25 @@ func (g *generator) callWorker() {
 		c.idle[last].call <- struct{}{}
 		c.idle = c.idle[:last]
 	} else {
-		c.running.Go((&worker{session: session{g: g}, call: make(chan struct{}, 1)}).work)
+		c.hired++
+		c.running.Go((&worker{session: session{g: g}, call: make(chan struct{}, 1), yields: c.hired%hiresPerYield == 0}).work)
+	}
+}
+
+// awaitProcessor returns once a goroutine that is ready waits under longestTurn to run. Until
+// then more workers would only make each call slower, and the process with them.
+func awaitProcessor() {
+	for took := longestTurn; took >= longestTurn; {
+		began := time.Now()
+		runtime.Gosched()
+		took = time.Since(began)
 	}
 }
 
 func (w *worker) work() {
+	if w.yields {
+		awaitProcessor()
+	}
 	for a, ok := w.take(nil); ok; a, ok = w.take(&a) {
 		if a.kind == guestSession {
 			w.takeOver(a.region, a.packed)
