@@ -29,7 +29,9 @@ These are µs of the caller's process for a call, in three runs in turn on a qui
 
 The figures for 5 ms include the sleep between calls. A spaced call's cost above the socket's fell by a third. A half of the whole is below the floor: waking an idle virtual core is most of it.
 
-What is left is the hand-over from the reader to the caller, and the watcher's one look. A caller could read its own reply too. But a deadline, a cancelled context or a second copy's answer must then interrupt that read, and somebody must watch the idle socket. That was not built.
+A third change came later. A call that follows a pause, and is answered within 1 ms, sets the watcher's timer back as it ends. In two runs in turn on a busy machine, a spaced `Get` went from 10.2 and 10.4 sleeps to 8.3 and 8.6, and from 468 and 414 µs to 451 and 359. Back to back it takes 71 to 78 µs, against a bare socket's 59 to 63.
+
+What is left is the hand-over from the reader to the caller. A caller could read its own reply too. But a deadline, a cancelled context or a second copy's answer must then interrupt that read, and somebody must watch the idle socket. That was not built.
 
 ## Under load
 
@@ -41,5 +43,23 @@ A generator with ten clients made 73,000 operations a second against the bare cl
 | `GetEach` sends one `WP.EACH` | 6.9, 7.4 |
 
 On sixty machines it went from 9.2 to 8.0, on different sets. Of that profile, the scheduler has 18%, writing to sockets 12%, reading from them 6%, matching and copying replies 13%, the callers' side of the client 19%, and the benchmark's own work most of the rest. No function has 4%, and the busiest lines are first touches of memory, as [before](../checking/client-and-generator-cpu.md).
+
+### Prefetching does not halve it either
+
+A call costs a generator about 27 µs, or some 150 cache misses in a row, since its goroutine sleeps for 30 ms on each side of it. In `chansend`, three loads have 89% of the samples: the channel, the waiter and its stack. So we tried to overlap them. Two generators of three threads ran at once beside ten nodes on four cores, at 70,000 a second each, with rounds fixed at 6 ms. Two copies of one build agreed within 1.5%.
+
+| change | CPU for an operation | kept |
+| --- | --- | --- |
+| no slot for a nearest client's key (rounds not fixed) | -2%, -6% | yes |
+| a token is checked by a table, with no branches | 0% | yes |
+| a batch, its call and its buffers in one piece, which the reader and the caller prefetch, with the caller's stack | 0%, -2%, -4% | no |
+| that, and the generator prefetches its session | -4%, -3% | no |
+| the same with loads, since the processor drops prefetches beyond about 24 | +4%, -4%, -3%, -4% | no |
+
+That is too little for so much `unsafe`. On sixty machines the generator took 8.1 µs before the first two rows, and 8.2 on slower hosts after. About a fifth of it is the scheduler and channels, an eighth system calls, and a third the benchmark's own work. To halve it, callers would need to do without a goroutine each.
+
+Shorter rounds were tried again too, on two machines of four in one stand-in, with ten nodes each. At half or a third of their length, those machines' reads were quicker in some runs and slower in others, so rounds stayed as they are.
+
+### Resends
 
 We also meant to make a client that is short of CPU send fewer retries, hedges and `PING`s. They were [not the cause](../speed/arrivals-wait-in-line.md) of its collapse. On sixty machines at the peak, hedges and retries together were 0.1 to 0.4% of commands, so none of those rules was changed.
