@@ -27,7 +27,7 @@ var writeMutants = []mutant{
 	{"writeUnmixed", entryNode, "g.mixPrefixes(op)", ""},
 	{"writeOfAnyToken", entryNode, "!g.summary.Admits(t)", "!g.summary.Admits(t) && g.Admit(t) != nil"},
 	{"writeOfAnyID", entryNode, " || !g.isTimely(op)", ""},
-	{"ttlFromVersion", entryNode, "m.Expires = cmp.Or(op.ID.Time, op.version.Time) + op.TTL", "m.Expires = op.version.Time + op.TTL"},
+	{"ttlFromVersion", entryNode, "m.Expires = cmp.Or(op.ID.Time, op.version.Time) + op.TTL", "m.Expires = cmp.Or(op.version.Time) + op.TTL"},
 	{"chosenBelowToken", entryNode, "max(t.Now+token.AboveToken, g.env.Now)", "g.env.Now"},
 	{"chosenWhenLate", entryNode, "!g.late(op) && ", ""},
 	{"chosenUnguarded", entryNode, " && !g.needsGuard(op)", ""},
