@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"runtime"
 	"testing"
 
@@ -196,4 +197,29 @@ func TestWatchersOfAPrefixCostTheirNodeLittle(t *testing.T) {
 			w.failf("one change crossed %d times", changes)
 		}
 	})
+}
+
+// An atomic write's entry server dies at about the time of its marks, which then spoil a fill of another region.
+func TestWatchersHearOfAFillThatAMarkSpoils(t *testing.T) {
+	for after := stamp.Time(50); after < 1000; after += 300 {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
+				entry, m := w.regions[0][3], w.regions[1][0]
+				del := w.ask(w.issue(gateway.Op{Kind: gateway.Del}, 0, m, newSession(), nil))
+				w.runFor(second)
+				mend := w.cutBetween(w.regions[0], w.regions[1])
+				w.missAndFill(m, del)
+				w.runFor(second)
+				wa := w.watchFrom(m, wire.Topic{Name: string(w.keys[0].name)})
+				w.send(w.issueAtomic(gateway.Op{Kind: gateway.Atomic, ID: stamp.Version{Time: entry.clock(), Rand: 1}}, []int{0, 1}, entry, newSession()), 0)
+				w.runFor(after)
+				w.crashFor(entry, second)
+				mend()
+				w.runFor(3 * second)
+				if kept, now := wa.copies[0].read, w.get(m, 0, newSession()); kept.got[0] != now.got[0] {
+					w.failf("%v has w%v, but %v got w%v", wa, kept.got, now, now.got)
+				}
+			})
+		})
+	}
 }

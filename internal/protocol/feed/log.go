@@ -50,7 +50,7 @@ func eventBytes(key, token string) int { return len(key) + len(token) + 48 }
 
 // replay returns, in order, the last change of each wanted key, unless a reader at from has heard of
 // it. That reader then lacks none after since, which is from unless the log falls short or they are too many.
-func (l *log) replay(from *wire.Position, wanted func(key string) bool) (found []wire.Changes, since wire.Position) {
+func (l *log) replay(from *wire.Position, mostBytes int, wanted func(key string) bool) (found []wire.Changes, since wire.Position) {
 	since, bytes, met := l.dropped, 0, map[string]bool{}
 	for _, b := range slices.Backward(l.batches) {
 		if from.Covers(&b.upTo) {
@@ -65,7 +65,7 @@ func (l *log) replay(from *wire.Position, wanted func(key string) bool) (found [
 				}
 			}
 		}
-		if bytes > MaxReplayBytes {
+		if bytes > mostBytes {
 			since = b.upTo
 			break
 		}

@@ -127,12 +127,13 @@ func (se *session) answer(ask *wire.Follow) bool {
 	if !s.reaches(&s.through.View, ask.Have.View) {
 		return false
 	}
-	var asked topics
+	asked, oldest := topics{}, everything
 	for _, name := range ask.Add {
 		t := s.topic(name, new(wire.Position))
 		if !t.ready || !s.reaches(&s.through.View, t.since.View) {
 			return false
 		}
+		oldest.Limit(&t.since)
 	}
 	for _, name := range ask.Drop {
 		se.drop(name)
@@ -151,7 +152,12 @@ func (se *session) answer(ask *wire.Follow) bool {
 	if len(ask.Add) == 0 {
 		return true
 	}
-	found, since := s.log.replay(&ask.From, func(key string) bool { return topicOf(&asked, key, anyTopic) != nil })
+	mostBytes := MaxReplayBytes
+	if ask.From == (wire.Position{}) { // a hub asks every shard at once, and can pass on only so much of it all
+		mostBytes = min(mostBytes, 2*mostBytes/s.env.Map.Shards)
+	}
+	oldest.Merge(&ask.From) // so that a new topic costs no search of other topics' changes
+	found, since := s.log.replay(&oldest, mostBytes, func(key string) bool { return topicOf(&asked, key, anyTopic) != nil })
 	se.next.Changes, se.lastBatch = append(se.next.Changes, found...), nil
 	for _, name := range ask.Add {
 		begun := wire.Begun{Topic: name, Since: since, Ask: ask.Seq + 1}

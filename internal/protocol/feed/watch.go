@@ -308,7 +308,7 @@ func (w *Watch) missed() (missed []wire.Changes, ok bool) {
 		}
 	}
 	for _, s := range w.streams {
-		found, since := s.log.replay(&w.at, func(key string) bool { return topicOf(&asked, key, anyTopic) != nil })
+		found, since := s.log.replay(&w.at, MaxReplayBytes, func(key string) bool { return topicOf(&asked, key, anyTopic) != nil })
 		if missed = append(missed, found...); since != w.at {
 			return nil, false
 		}

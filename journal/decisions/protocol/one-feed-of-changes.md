@@ -53,6 +53,7 @@ These are counted, not measured. Hubs chosen by a hash of the prefix would sprea
 - A change crosses to each listening node once, however many watch there.
 - Watchers that move are served from their new node's log. That node fetches a topic once, from 2 s before the first cursor, and again only for a cursor that is older still.
 - A hub that has over 8 MiB queued for a node ends that session. A node closes a client at the same size.
+- A hub that starts takes 8 MiB of history in all. A new topic's replay stops where the topic began, and so searches no other's changes.
 - A hub's thread bounds a region's watched prefixes: it sends each change to a third of the listening nodes.
 
 ## What the simulator found
@@ -62,6 +63,40 @@ Its watchers read a key once after each event, in any region, with that token al
 - **The first cursor took the time at which the watch was asked for.** If the region was down then, every read with it got `LOST`. It is now a position that the sources have reached.
 - **An entry that was stored late was read too early.** The view had reached its stamp, but the read went to a replica that rightly lacked it, and no second read followed. A note is now due again at the entry's `Safe`. This took about 1,000 schedules with decisions.
 - **A log outlived its era.** A watch that began just after a loss was replayed tokens from just before it, which get `LOST`. Changes now carry their era.
+- **A mark alone can change a key.** A key that is read only for its mark was passed over if the replica's own store agreed with the read, so that `MSET` would not begin with a `del`. But a mark spoils a fill, even if its write never commits. This took about 12,000 schedules.
+
+The suite `feed` of `mutants` has 22 deliberate flaws. Four that 500 random schedules let through got stories or more schedules. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
+
+## Figures
+
+The main job ran at 200,000 operations a second on nine nodes, with 12 quiet cores. These are the nodes' CPU-seconds in 9 s, in three turns each.
+
+| | without | with |
+| --- | --- | --- |
+| the feed's code, and no watch | 66.4, 66.0, 65.8 | 66.5, 65.4, 65.0 |
+| a watch of 0.97% of the writes at each node | 63.8, 63.0, 62.3 | 62.9, 63.0, 61.9 |
+| a watch of every write at each node: 163,000 events a second | 63.0, 63.3, 62.9 | 65.2, 65.2, 64.5 |
+
+The first row is of an earlier commit. Nodes with CPU to spare use it on smaller batches, which hides some of any cost. On the stand-in, with three machines of one shared core each, the nodes took 22.6, 22.8 and 19.2 µs an operation without a watch, and 25.2, 23.0 and 21.6 with 1%. The generator's own time moved with them, so their ratio stayed at 1.83 to 1.87, and those runs show only noise. Their booking p99 was 157, 188 and 122 ms against 326, 212 and 210. The listener shared one machine's core. The quiet runs did not record that figure, and nothing was run on 600 nodes.
+
+Delays, on six nodes and two shared cores, in two runs each:
+
+| writer | from visible: p50 | p99 | most | from acknowledged: p50 |
+| --- | --- | --- | --- | --- |
+| in the region | 3.9, 4.3 ms | 12.5, 9.1 | 26, 14 | 8.7, 8.9 |
+| 32 ms away | 5.0, 4.9 ms | 7.0, 10.2 | 12, 13 | 51, 52 |
+
+Most of that is the wait for the source's next tick.
+
+Events for each CPU-second, to 1,000 listeners on one node, in one run each. Valkey 9.1 published messages of 64 bytes.
+
+| changes a second | the listeners' node | all three nodes | Valkey |
+| --- | --- | --- | --- |
+| 100 | 120,000 | 96,000 | 119,000 |
+| 500 | 740,000 | 553,000 | 673,000 |
+| about 1,500, where the listeners' one core was the limit | 3.2 million | 2.3 million | 2.2 million |
+
+At the lower rates both spend nearly all of it on one write to each socket.
 
 ## What can stand on it
 
@@ -70,4 +105,6 @@ None of these is built.
 - **A cache in the process.** Serve a copy if the last cursor covers the session's token, and the copy has not expired. It needs progress every 10 ms, so `Follow` should carry the beat that its follower wants. A session that has just written is not covered until the floor passes that write, so measure the share of hits first.
 - **`CLIENT TRACKING`.** A node adds each key that a connection reads to its stream of that shard, and `BCAST` is a prefix. The read must wait for the topic, or be followed by an invalidation if the topic's `since` is beyond its view. A gap invalidates everything. A watch must then be able to gain and lose topics, and share a connection with replies.
 - **Events for expiry and deletes.** They are a watch of the chosen prefixes, without the sets.
-- **Channels.** A message is a write of a reserved key with a short TTL, so it follows its publisher's past by the ordinary rule, and works in an atomic write. The key begins with the channel's name, so subscribing is a watch of a prefix, and scopes apply. A hash tag for each publisher keeps its messages in one shard, and so in order. The source must then publish the value too, and a gap closes the listener.
+- **Channels.** A message is a write of a reserved key with a short TTL, so it follows its publisher's past by the ordinary rule, and works in an atomic write. The key begins with the channel's name, so subscribing is a watch of a prefix, and scopes apply. A hash tag for each publisher keeps its messages in one shard, and so in order. The source must then publish the value too, and a gap closes the listener. Two things need more:
+  - **At most once, in order.** The feed repeats changes when it turns to another source, and reads a failed batch again later. Messages should be taken from the entry itself in its log's order, and numbered by their publisher.
+  - **A plain read on any connection.** A message has no token, and another node's floor may trail the source's. Waiting for the horizon would hide that, and promise nothing. It would hold if a peer's fresh report carried its cut, and a hub waited until two replicas of every shard had that cut.
