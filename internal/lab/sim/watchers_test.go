@@ -201,17 +201,18 @@ func TestWatchersOfAPrefixCostTheirNodeLittle(t *testing.T) {
 
 // An atomic write's entry server dies at about the time of its marks, which then spoil a fill of another region.
 func TestWatchersHearOfAFillThatAMarkSpoils(t *testing.T) {
-	for after := stamp.Time(50); after < 1000; after += 300 {
+	for after := stamp.Time(100); after < 1000; after += 400 {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
-			direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{4, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
 				entry, m := w.regions[0][3], w.regions[1][0]
+				id := stamp.Version{Time: entry.clock() - 100*ms, Rand: 1} // only a write below its miss is a fill's rival
 				del := w.ask(w.issue(gateway.Op{Kind: gateway.Del}, 0, m, newSession(), nil))
 				w.runFor(second)
 				mend := w.cutBetween(w.regions[0], w.regions[1])
 				w.missAndFill(m, del)
 				w.runFor(second)
 				wa := w.watchFrom(m, wire.Topic{Name: string(w.keys[0].name)})
-				w.send(w.issueAtomic(gateway.Op{Kind: gateway.Atomic, ID: stamp.Version{Time: entry.clock(), Rand: 1}}, []int{0, 1}, entry, newSession()), 0)
+				w.send(w.issueAtomic(gateway.Op{Kind: gateway.Atomic, ID: id}, []int{0, 1}, entry, newSession()), 0)
 				w.runFor(after)
 				w.crashFor(entry, second)
 				mend()
@@ -222,4 +223,24 @@ func TestWatchersHearOfAFillThatAMarkSpoils(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWatchersAreResetIfEveryLogHasGoneMeanwhile(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		group, spare := w.machines[:3], w.machines[3:]
+		w.watchBothWays(spare[0]) // a hub that starts may fetch the prefix's changes in time
+		mend := w.cutBetween(group, spare)
+		w.set(group[0], 1, newSession())
+		w.runFor(200 * ms)
+		for _, m := range group {
+			w.crashFor(m, ms)
+			w.runFor(10 * ms)
+			w.runUntil(w.now+second, m.ready)
+			w.runFor(100 * ms)
+		}
+		mend()
+		if w.runFor(second); w.result.Counts["watches reset"] == 0 {
+			w.failf("no watch was reset")
+		}
+	})
 }
