@@ -181,7 +181,8 @@ func (x *exchange) send(l *link, addr string) error {
 		return err
 	}
 	var batch []byte
-	for count, closing := 0, false; ; {
+	var count int
+	for closing := false; ; {
 		if batch, count = l.take(batch[:0]); count > 0 {
 			if err := enc.Encode(batch); err != nil {
 				x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(count)})

@@ -16,8 +16,8 @@ func fillIn(v reflect.Value, n *int) {
 		v.Set(reflect.New(v.Type().Elem()))
 		fillIn(v.Elem(), n)
 	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			fillIn(v.Field(i), n)
+		for _, field := range v.Fields() {
+			fillIn(field, n)
 		}
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 3, 3))
