@@ -284,14 +284,7 @@ func forgedCookies(s *stage) {
 	foreign, future := own, own
 	foreign.Cluster++
 	future.Now += stamp.Span(time.Hour)
-	ignored := []string{"garbage", "", "<b>", foreign.String(), strings.Repeat(future.String()+".", 80) + "new"}
-	refused := []string{future.String(), foreign.String()}
-	if s.checksTokens() {
-		ignored = append(ignored, s.token[1:])
-	} else {
-		refused = append(refused, s.token[1:])
-	}
-	for _, value := range ignored {
+	for _, value := range []string{"garbage", "", "<b>", s.token[1:], foreign.String(), strings.Repeat(future.String()+".", 80) + "new"} {
 		b := s.browser()
 		b.forge(value)
 		b.forge(s.token)
@@ -301,9 +294,9 @@ func forgedCookies(s *stage) {
 		}
 		b.send(http.MethodGet, "v", cache, s.get("k"))
 	}
-	for _, value := range refused {
+	for _, refused := range []token.Token{future, foreign} {
 		b := s.browser()
-		b.forge(value)
+		b.forge(refused.String())
 		b.send(http.MethodGet, "!BADTOKEN", s.east, s.get("never"))()
 		b.send(http.MethodGet, "nil", s.east, s.get("never"))
 	}

@@ -190,18 +190,9 @@ func sealed(size int) string {
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(body, uint32(xxhash.Sum64(body))))
 }
 
-// checksTokens reports whether the client has the servers' own code for tokens. Any other sees only their shape.
-func (s *stage) checksTokens() bool { return strings.Contains(s.Name(), "/go/") }
-
 func damagedTokens(s *stage) {
 	s.want("ok", s.east, s.set("k", "v"))
-	for _, token := range []string{s.token[:len(s.token)-1], "B" + s.token[1:]} {
-		status, body, _ := s.post("/run", []string{token}, encode(s.east, s.get("k")))
-		if s.checksTokens() && status != http.StatusBadRequest || !s.checksTokens() && body != "!BADTOKEN" {
-			s.Errorf("%s: got %d %q", token, status, body)
-		}
-	}
-	for _, token := range []string{"garbage", s.token + ".garbage", sealed(11)} {
+	for _, token := range []string{"garbage", s.token[:len(s.token)-1], "B" + s.token[1:], s.token + ".garbage", sealed(11)} {
 		if status, body, _ := s.post("/run", []string{token}, encode(s.east, s.get("k"))); status != http.StatusBadRequest {
 			s.Errorf("%s: got %d %q", token, status, body)
 		}

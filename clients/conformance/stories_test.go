@@ -81,7 +81,7 @@ var stories = []struct {
 	{"a browser keeps its token through another site's POST", browserComesFromTheBank},
 	{"a forged cookie does no harm", forgedCookies},
 	{"a browser is not stuck after LOST", browserAfterLost},
-	{"a damaged token is refused", damagedTokens},
+	{"a token's checksum is checked on arrival", damagedTokens},
 	{"only entry points go without a token", entryPoints},
 	{"bad input gets its error", badInput},
 	{"a callee's write comes back however it answers", calleesWritesComeBack},

@@ -5,7 +5,7 @@ import { randomInt } from "node:crypto";
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
-import { isMark, isRegionMark, isWellFormed, mayBeUndated } from "./token.js";
+import { isMark, isRegionMark, isWhole, mayBeUndated } from "./token.js";
 
 const PREFIX = "wp.";
 /** Names a stream's mark. That has no time limit, since the stream may run for hours. */
@@ -34,7 +34,7 @@ export function checkDomain(domain: string | undefined): void {
 /** Servers skip the region of a mark that ends in "-c" once it has been silent for 60 s, so an outage locks no user out. */
 const forCookie = (mark: string) => (isRegionMark(mark) && !mark.endsWith("-c") ? `${mark}-c` : mark);
 
-/** The caller of a request that came without a token. A malformed cookie counts for nothing. */
+/** The caller of a request that came without a token. A damaged cookie counts for nothing. */
 export class Browser {
   readonly #brought: string[];
   readonly #streams: string[];
@@ -44,7 +44,7 @@ export class Browser {
   constructor(private readonly session: Session, private readonly request: IncomingMessage, domain?: string) {
     this.#domain = domain ? `; Domain=${domain}` : "";
     const cookies = (request.headers.cookie ?? "").split(";");
-    this.#brought = cookies.flatMap((cookie) => NAME.exec(cookie)?.[1] ?? []).filter(isWellFormed);
+    this.#brought = cookies.flatMap((cookie) => NAME.exec(cookie)?.[1] ?? []).filter(isWhole);
     if (cookies.length >= FULL_JAR && this.#brought.length >= SAFE_TOKENS) {
       throw new WaypointError("BADTOKEN", "too many requests overlapped, so the browser may have dropped cookies with their tokens; try again in a minute");
     }

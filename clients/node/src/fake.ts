@@ -1,6 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { bypassedKeys } from "./bypass.js";
+import { bodyOf, isSealed, seal } from "./checksum.js";
 import { Client } from "./client.js";
 import { ID_LIFE_MS } from "./clock.js";
 import { INCR_WITH_TTL } from "./decisions.js";
@@ -122,7 +123,7 @@ class Model implements Backend {
   async run(name: string, args: Argument[]): Promise<unknown> {
     if (name === "WP.PIN") return this.#pin(String(args[0]), String(args[1]));
     const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !body.startsWith(this.#header));
-    const withOthers = (token: unknown) => [token, ...others].join(".");
+    const withOthers = (token: unknown) => [token, ...others.map(sealed)].join(".");
     const reply = this.#answerOnce(name, args);
     return Array.isArray(reply) ? [withOthers(reply[0]), ...reply.slice(1)] : withOthers(reply);
   }
@@ -219,7 +220,7 @@ class Model implements Backend {
 
   #pin(text: string, header: string): string {
     const named = header.split(".").filter(isMark).map(clusterOf);
-    const news = bodiesOf(text).filter((body) => !header.includes(body));
+    const news = bodiesOf(text).filter((body) => !header.includes(sealed(body)));
     if (news.some((body) => !named.includes(clusterOf(`${EVERYWHERE}-${body.slice(FAKE.length)}`)))) {
       throw new WaypointError("ERR", "the stream's header cannot stand for this session: it has no mark of one of its clusters");
     }
@@ -386,7 +387,7 @@ class Model implements Backend {
   }
 
   #tokenOf(past: bigint): string {
-    return this.#header + past.toString(16);
+    return sealed(this.#header + past.toString(16));
   }
 
   #pastOf(tokens: Argument | undefined): bigint {
@@ -418,14 +419,18 @@ const has = (past: bigint, place: number) => ((past >> BigInt(place)) & 1n) === 
 
 const EVERY_WRITE = -1n;
 
-/** Begins a token. The fake's name and its past follow, in hex. */
-const FAKE = "rfake-";
+/** Begins a token's body, and reads "rfake" in base64. The fake's name and its past follow, in hex. */
+const FAKE = "\xad\xf6\xa4\x7b";
+const sealed = (body: string) => seal(Buffer.from(body, "latin1"));
 /** Where a command has its token, if not at the end. */
 const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.SYNC": 0, "WP.DEL": 1, "WP.DO": 1, "WP.READ": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
 
-/** The joined tokens that have a past. */
+/** The bodies of the joined tokens that have a past. */
 function bodiesOf(tokens: Argument | undefined): string[] {
-  const bodies = String(tokens).split(".").filter((token) => token !== NEW && !isMark(token) && !token.startsWith("db-") && !token.startsWith("w-"));
-  if (!bodies.every((body) => body.startsWith(FAKE) && /^[\da-f]{17,}$/.test(body.slice(FAKE.length)))) throw new WaypointError("BADTOKEN", "the token is not from a fake");
-  return bodies;
+  const issued = String(tokens).split(".").filter((token) => token !== NEW && !isMark(token) && !token.startsWith("db-") && !token.startsWith("w-"));
+  return issued.map((token) => {
+    const body = bodyOf(token).toString("latin1");
+    if (!isSealed(token) || !body.startsWith(FAKE)) throw new WaypointError("BADTOKEN", "the token is not from a fake");
+    return body;
+  });
 }

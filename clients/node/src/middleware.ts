@@ -11,7 +11,7 @@ import { nameOf, SENDER_HEADER, watchRequests } from "./outgoing.js";
 import { answerWithToken } from "./response.js";
 import { ambientEnabled, enter, type Scope } from "./scope.js";
 import { HEADER, Session } from "./session.js";
-import { COPY_MARK, EVERYWHERE, isWellFormed, withoutCopyMarks } from "./token.js";
+import { COPY_MARK, EVERYWHERE, isWhole, withoutCopyMarks } from "./token.js";
 import { switchWithToken } from "./upgrade.js";
 
 declare module "http" {
@@ -70,7 +70,7 @@ export function middleware({ cache, isEntryPoint, isWebhook, allowTokenless, coo
     const scope = scopes.get(request) ?? { session: new Session(), ended: false };
     const { session } = scope;
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
-    if (token !== undefined && !isWellFormed(token)) throw new WaypointError("BADTOKEN", "the token is empty or malformed");
+    if (token !== undefined && !isWhole(token)) throw new WaypointError("BADTOKEN", "the token is empty, damaged or cut short");
     const entry = token === undefined && isEntryPoint?.(request);
     const fresh = token === undefined && (isWebhook?.(request) || (allowTokenless && !entry));
     if (fresh) session.merge(EVERYWHERE);

@@ -10,7 +10,7 @@ import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
 import { around, fail, Gate } from "./gate.js";
 import { Outlet } from "./outlet.js";
 import { copiesOf, HEADER, type Session } from "./session.js";
-import { COPY_MARK, EVERYWHERE, isRegionMark, isWellFormed, joined, mayBeUndated, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
+import { COPY_MARK, EVERYWHERE, isRegionMark, isWhole, joined, mayBeUndated, NEW, SEPARATOR, withoutCopyMarks } from "./token.js";
 
 /**
  * It means something only to the process that made it: a session's name, and as a request leaves, "+" and its number.
@@ -67,7 +67,7 @@ interface Sent {
 /** A proxy may have no client to merge tokens, so without replacing them it would gain one with each response. */
 function receive({ session, sender, tokens, undatedArrivals, sentAt, outlet }: Sent, fields: Fields, isOpen: () => boolean): void {
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
-  if (!isWellFormed(reply)) return; // whoever gets the response reports that
+  if (!isWhole(reply)) return; // whoever gets the response reports that
   const covered = valuesIn(fields, SENDER_HEADER).includes(sender) ? tokens : [];
   // The reply does not cover a fallback that has come again since the request left, with the same text.
   const keepsUndated = undatedArrivals !== session.undatedArrivals && performance.now() - sentAt > SAME_FALLBACK_MS;
@@ -81,7 +81,7 @@ function receive({ session, sender, tokens, undatedArrivals, sentAt, outlet }: S
  * gives none, this closes it and returns the error.
  */
 function receiveSwitch(from: Sent, fields: Fields, socket: Duplex): Error | undefined {
-  if (from.demandsToken && !isWellFormed(valuesIn(fields).join("."))) {
+  if (from.demandsToken && !isWhole(valuesIn(fields).join("."))) {
     const error = new WaypointError("NOTOKEN", `the server switched protocols without a good ${HEADER} header`);
     fail(socket, error);
     return error;

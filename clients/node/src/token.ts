@@ -1,4 +1,5 @@
 // A token's text is parts joined with dots. Only a server reads those that it has issued; see docs/reference/writing-a-client.md.
+import { isSealed } from "./checksum.js";
 
 export const NEW = "new";
 /** Joined to a response's token once servers have refused the session for good. */
@@ -51,10 +52,10 @@ export function unansweredIn(tokens: readonly string[], cluster: string | undefi
 /** Whether a part has the shape of those that servers issue. */
 const isIssued = (part: string): boolean => /^[\w-]{22,}$/.test(part) && !UNANSWERED.test(part);
 
-/** Whether each part has the shape of one. Only a server can tell whether it is undamaged, or any good. */
-export function isWellFormed(text: string): boolean {
+/** Whether each part is undamaged. Only a server can tell whether it is any good. */
+export function isWhole(text: string): boolean {
   const parts = text.split(SEPARATOR);
-  return !hasTooManyMarks(parts) && parts.every((part) => part === NEW || part === BROKEN || isBypass(part) || isMark(part) || UNANSWERED.test(part) || isIssued(part));
+  return !hasTooManyMarks(parts) && parts.every((part) => part === NEW || part === BROKEN || isBypass(part) || isMark(part) || UNANSWERED.test(part) || (isIssued(part) && isSealed(part)));
 }
 
 /** Whether its session may have written or read a value that only the cache has. Servers begin any other with "r". */

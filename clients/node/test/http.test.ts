@@ -10,6 +10,7 @@ import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { beforeEach, test, type TestContext } from "node:test";
 import { setImmediate as later } from "node:timers/promises";
+import { bodyOf, isSealed, seal } from "../src/checksum.js";
 import { fetchIn } from "../src/fetch.js";
 import { type Handle, HEADER, middleware, Session } from "../src/index.js";
 import { openHomes } from "../src/home.js";
@@ -17,7 +18,7 @@ import type { Backend } from "../src/region.js";
 import { expectFailure, inSession, serve, signal } from "./serve.js";
 
 const call = ((input, init) => fetchIn({ session: Session.current(), compact: async () => {}, compactAfterCall: async () => {} } as unknown as Handle, input, init)) as typeof fetch;
-const tokenOf = (name: string) => `token-${Buffer.from(name.padEnd(12)).toString("hex")}`;
+const tokenOf = (name: string) => seal(Buffer.from(name.padEnd(12)));
 const MARK = "open-0123456789";
 /** All that the mark stands for. */
 const pinned: string[] = [];
@@ -28,7 +29,7 @@ openHomes.add({ region: { mark: MARK, run: pin } as unknown as Backend, severalC
 /** The writes that a read with the tokens and marks in this text would see. */
 function namesIn(text: string): string {
   const parts = [...text.split(/[^\w-]/), ...(text.includes(MARK) ? pinned : [])];
-  return [...new Set(parts.flatMap((part) => (part.startsWith("token-") ? Buffer.from(part.slice(6), "hex").toString().trim() : [])))].sort().join(" ");
+  return [...new Set(parts.flatMap((part) => (isSealed(part) ? bodyOf(part).toString().trim() : [])))].sort().join(" ");
 }
 
 const seen = () => namesIn(Session.current().export());

@@ -7,7 +7,7 @@ import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { request as send } from "undici";
 import { FakeClient, type Handle, HEADER, requestHeaders, Session } from "../src/index.js";
-import { isWellFormed } from "../src/token.js";
+import { isWhole } from "../src/token.js";
 import { service } from "./serve.js";
 
 test("a proxy forwards a Readable, and its callee sees its write before each piece", async (t) => {
@@ -63,7 +63,7 @@ test("a WebSocket of undici 8 follows its server's mark", () => {
 test("a WebSocket that cannot be followed is refused", (t) => {
   const { mock } = t.mock.method(process, "emitWarning", () => {});
   const { headers } = upgrade(new Session(), {});
-  assert.deepEqual([isWellFormed(headers.filter((_, i) => headers[i - 1] === HEADER).join(", ")), mock.callCount()], [false, 1]);
+  assert.deepEqual([isWhole(headers.filter((_, i) => headers[i - 1] === HEADER).join(", ")), mock.callCount()], [false, 1]);
 });
 
 test("a stream of the old kind, as form-data makes, is sent whole", async (t) => {

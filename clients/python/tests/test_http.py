@@ -16,6 +16,7 @@ from starlette.background import BackgroundTask
 
 import waypoint.requests
 from waypoint import HEADER, Session, asgi, wsgi
+from waypoint._checksum import seal
 from waypoint.httpx import AsyncTransport
 from waypoint.testing import Fake
 
@@ -162,7 +163,7 @@ def test_crash_takes_a_broken_cookie_away(fake: Fake, serve: Serve) -> None:
     def app(_: WSGIEnvironment, __: StartResponse) -> Iterable[bytes]:
         return [fake.client.get("k") or b""]
 
-    response = requests.get(serve(wsgi.Middleware(app, ["*"])), cookies={f"wp.{'A' * 32}": "1"})
+    response = requests.get(serve(wsgi.Middleware(app, ["*"])), cookies={f"wp.{seal(bytes(20))}": "1"})
     assert response.status_code == 500 and "Max-Age=0" in response.headers["set-cookie"]
 
 

@@ -14,7 +14,7 @@ A fourth client would have had to copy all of this from the Node.js and Python o
 | Walked past the bypass and the restart to the era, and looked for a padded varint | A token without values begins with `r`. |
 | Read a token's cluster | They compare four characters with a sample's. |
 | Read a bypass out of a token, to see whether it had a time | Any part that begins with `d` may have none. |
-| Checked the checksum in middleware and cookies | They check the shape. |
+| Checked the checksum in middleware and cookies | They still do; see [below](#the-checksum-stays). |
 | Sealed a message's stamp for a write that could not leave yet (Node.js) | The ID is `at-<random>.<token>+0`. |
 | Turned a resend whose TTL had ended into a delete with the next ID | They add `LATE`, and the server does that. |
 | Had to use `WP.LOAD` in place of `WP.ROWS` after a fallback | `WP.ROWS` misses such rows itself. Clients still skip it when they can see that it would. |
@@ -42,10 +42,22 @@ Tokens do not expire, so an old one with values may reach a new client. The visi
 
 An earlier client then meets the format only from a new service, and its first cache call replaces it. It rightly sees no values there. It does not see a bypass in it, which is why `WP.ROWS` now minds those. A bypass with no time stays a part of its own beside a labelled token, so that a Go service that falls back in an outage does not end its Python callee's fallback.
 
+## The checksum stays
+
+d34f3f3a took the hash out too, and checked only a part's shape. A damaged header then reached its handler, which ran until its first cache call, where the released manual promises 400. One damaged cookie cost an error, and the response took the good cookies away with it, so the next request could miss the browser's own write.
+
+| option | why not |
+| --- | --- |
+| Ask a server on arrival | A trip for every request. |
+| Drop the damaged part after `BADTOKEN`, and call again | It mends cookies only. A header's handler has already run. |
+| A CRC-32, which every standard library has | Released clients check the XXH64 of every format. |
+| A library for XXH64 | Those are compiled, and the clients have no such dependency. |
+
+So each client keeps one file with the hash. It tells nothing of what a token holds.
+
 ## What it costs
 
-- Node.js and Python no longer notice a token that lacks its last character until its first cache call, which gets `BADTOKEN`. A cookie that is damaged in that way costs one such error, where it was ignored. Another cluster's token always took that course.
-- They fall back to the database only with a labelled token. One from a stock or an earlier client counts as having values until their first reply.
+- Node.js and Python fall back to the database only with a labelled token. One from a stock or an earlier client counts as having values until their first reply.
 - An earlier client that passes a failed write leaves a labelled token's time out. That matters only if the write was its session's first call there, and the token led its clock when it made the next.
 
 ## Not done

@@ -11,7 +11,7 @@ import random
 import re
 from collections.abc import Iterable
 
-from ._token import NEW, is_mark, is_region_mark, is_well_formed, may_be_undated
+from ._token import NEW, is_mark, is_region_mark, is_whole, may_be_undated
 from .errors import WaypointError
 from .session import Session
 
@@ -41,7 +41,7 @@ def domain_attribute(domain: str | None) -> str:
 
 
 class Browser:
-    """The caller of a request that came without a token. A malformed cookie counts for nothing."""
+    """The caller of a request that came without a token. A damaged cookie counts for nothing."""
 
     def __init__(self, session: Session, method: str, header: str, site: str | None, domain: str) -> None:
         """Merges the tokens in a Cookie header. It fails with BADTOKEN if some may be missing.
@@ -50,7 +50,7 @@ class Browser:
         """
         cookies = header.split(";")
         self._session, self._method, self._site, self._domain = session, method, site, domain
-        names = [name.groups() for name in map(_NAME.match, cookies) if name and is_well_formed(name[2])]
+        names = [name.groups() for name in map(_NAME.match, cookies) if name and is_whole(name[2])]
         self._brought = [part for prefix, part in names if prefix == _PREFIX]
         self._streams = [part for prefix, part in names if prefix == _STREAM_PREFIX and is_region_mark(part)]
         if len(cookies) >= _FULL_JAR and len(self._brought) >= _SAFE_TOKENS:

@@ -11,7 +11,7 @@ from . import _homes
 from ._commands import Commands
 from ._cookie import MAX_HEADER_CHARS, Browser
 from ._stream import Outlet, renewer
-from ._token import ALL, BROKEN, is_well_formed
+from ._token import ALL, BROKEN, is_whole
 from .errors import WaypointError
 from .session import HEADER, Session, current_or_none, token_in
 
@@ -90,8 +90,8 @@ class Exchange:
         self._may_be_browser = token is None and tokenless is Tokenless.BEGINS
         if token is not None:
             self.session.merge(token)
-            if not is_well_formed(token):
-                raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is malformed")
+            if not is_whole(token):
+                raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is damaged or cut short")
         _sent_with[self.session] = self._token = token
         self.renew = renewer(self.session, token)
         """Must follow each read of the request's body."""

@@ -7,6 +7,8 @@ import re
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from ._checksum import SEALED, unseal
+
 NEW = "new"
 BROKEN = "broken"
 """Joined to a response's token once servers have refused the session for good."""
@@ -24,16 +26,15 @@ BYPASS = re.compile(r"db-((?!0{16})[0-9a-f]{16})")
 _UNANSWERED = re.compile(r"w-([0-9]{1,17})-([0-9]{1,5})(?:-([0-9a-f]{8}))?")
 _MAX_UNANSWERED = 16_383
 _WORDS = re.compile(rf"{NEW}|{BROKEN}|{BYPASS.pattern}|{_UNANSWERED.pattern}|{ALL}(-[A-Za-z0-9_-]{{10,43}})?")
-_ISSUED = re.compile(r"[A-Za-z0-9_-]{22,}")
 
 
-def is_well_formed(text: str) -> bool:
-    """Whether each part has the shape of one. Only a server can tell whether it is undamaged, or any good."""
-    return all(_WORDS.fullmatch(part) or _is_issued(part) for part in SEPARATOR.split(text))
+def is_whole(text: str) -> bool:
+    """Whether each part is undamaged. Only a server can tell whether it is any good."""
+    return all(_WORDS.fullmatch(part) or unseal(part) for part in SEPARATOR.split(text))
 
 
 def _is_issued(part: str) -> bool:
-    return bool(_ISSUED.fullmatch(part)) and not _UNANSWERED.fullmatch(part)
+    return bool(SEALED.fullmatch(part)) and not _UNANSWERED.fullmatch(part)
 
 
 def has_values(part: str) -> bool:

@@ -4,7 +4,6 @@ import copy
 import itertools
 import math
 import os
-import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -12,6 +11,7 @@ from typing import Any, NamedTuple
 from weakref import WeakSet
 
 from ._bypass import bypassed_keys
+from ._checksum import seal, unseal
 from ._clock import ID_LIFE
 from ._commands import Commands
 from ._decisions import INCR_WITH_TTL
@@ -79,7 +79,7 @@ class _Write(NamedTuple):
 
 
 _EVERY_WRITE = -1
-_FAKE = "rfake-"  # begins a token; the fake's name and its past follow, in hex
+_FAKE = b"\xad\xf6\xa4\x7b"  # begins a token's body, and reads "rfake" in base64; the fake's name follows
 _MARK, _MARK_CHARS = "open-fakefake", 29
 
 _models: "WeakSet[_Model]" = WeakSet()
@@ -93,7 +93,7 @@ class _Model:
     several_clusters = False
 
     def __init__(self) -> None:
-        self._header = _FAKE + os.urandom(8).hex()
+        self._header = _FAKE + os.urandom(8)
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
         self.elapsed = 0.0
@@ -163,7 +163,7 @@ class _Model:
                 self.writes[place] = self.writes[place]._replace(past=after)
         # Keys and values are bytes, so the token is the first text. Other fakes' parts of it come back.
         for token in [word for word in words[1:] if isinstance(word, str)][:1]:
-            others = "".join(f".{part}" for part in _bodies(token) if not part.startswith(self._header)).encode()
+            others = "".join(f".{part}" for part, body in _bodies(token) if not body.startswith(self._header)).encode()
             reply = [reply[0] + others, *reply[1:]] if isinstance(reply, list) else reply + others
         return reply
 
@@ -395,13 +395,13 @@ class _Model:
         return max(shown, default=-1)
 
     def _token(self, past: int) -> bytes:
-        return f"{self._header}{past:x}".encode()
+        return seal(self._header + past.to_bytes((past.bit_length() + 7) // 8)).encode()
 
     def _past(self, tokens: Word) -> int:
         past = 0
-        for body in _bodies(tokens):
+        for _, body in _bodies(tokens):
             if body.startswith(self._header):
-                past |= int(body.removeprefix(self._header), 16)
+                past |= int.from_bytes(body.removeprefix(self._header))
         return past
 
     def _value(self, place: int) -> Word | None:
@@ -446,10 +446,10 @@ def _option(options: Sequence[Word], name: str, default: object) -> Any:
     return dict(zip(options[::2], options[1::2], strict=False)).get(name, default)
 
 
-def _bodies(tokens: Word) -> Iterator[str]:
-    """Each of the joined tokens that has a past."""
+def _bodies(tokens: Word) -> Iterator[tuple[str, bytes]]:
+    """Each of the joined tokens that has a past, with its body."""
     for token in str(tokens).split("."):
         if token != NEW and not token.startswith(("db-", "w-")):
-            if not re.fullmatch(rf"{_FAKE}[0-9a-f]{{17,}}", token):
+            if not (body := unseal(token)) or not body.startswith(_FAKE):
                 raise WaypointError("BADTOKEN", "the token is not from a fake")
-            yield token
+            yield token, body
