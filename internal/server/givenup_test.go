@@ -114,13 +114,18 @@ func TestRowsMissesWhatItsSessionHadFromTheDatabase(t *testing.T) {
 }
 
 func TestAFarPipelineThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
+	t.Run("side by side", func(t *testing.T) { giveUpFarPipeline(t, "GETSET") })
+	t.Run("in turn", func(t *testing.T) { giveUpFarPipeline(t, "GETSET", "SETNX") })
+}
+
+func giveUpFarPipeline(t *testing.T, commands ...string) {
 	const ahead = 10
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startVirtual(t, "")
 		first, second := cluster.talkTo(farRegion), cluster.talkTo(farRegion)
 		var input []byte
 		for i := range ahead {
-			input = resp.AppendCommand(input, []string{"GETSET", "SETNX"}[i%2], fmt.Sprint(i), "old") // unlike commands go in turn
+			input = resp.AppendCommand(input, commands[i%len(commands)], fmt.Sprint(i), "old")
 		}
 		first.Send(string(resp.AppendCommand(input, "GETSET", "fare", "old")))
 		time.Sleep(2 * maxStall)

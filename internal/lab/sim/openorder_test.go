@@ -18,6 +18,29 @@ func TestASetThatCommitsAfterACutLeavesALaterHold(t *testing.T) {
 	})
 }
 
+func TestAResendThatTheNetworkDelayedLeavesALaterIncrement(t *testing.T) {
+	expectFailure(t, "a delayed resend", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+		m, del := w.machines[0], w.seatOp(gateway.Del, nil)
+		w.runFor(200 * ms)
+		w.expectReply(m, w.seatDecision("INCR"), "1")
+		w.expectError(w.attempt(m, del), gateway.ErrResend)
+		w.runFor(10 * second)
+		w.expectReply(m, w.seatDecision("INCR"), "2")
+		w.attempt(m, del)
+		w.expectSeat("2")
+	})
+}
+
+func TestADecisionThatWasGivenUpAndLandsAtOnceLeavesALaterOne(t *testing.T) {
+	expectFailure(t, "a decision that lands within 100 ms", "wrong value", Chaos, []int{3}, asItIs, func(w *world) {
+		m, delayed := w.machines[0], w.seatDecision("GETSET", "given up")
+		w.runFor(20 * ms)
+		w.expectReply(m, w.seatDecision("GETSET", "later"), "")
+		w.attempt(m, delayed)
+		w.expectSeat("later")
+	})
+}
+
 func TestAWriteBelowAnOverruledMessageIsNotLost(t *testing.T) {
 	expectFailure(t, "a write that arrives after a mend", "wrong value", Chaos, []int{3, 3}, crossing(asItIs), func(w *world) {
 		var slow gateway.Op
