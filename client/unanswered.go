@@ -29,8 +29,9 @@ func (b *batch) awaitUnanswered(ctx context.Context) {
 	if !token.HasUnanswered(b.token) {
 		return
 	}
-	if wait := token.UnansweredIn(b.token, c.markedCluster()).Until - c.clock.clusterTime(time.Now()); wait > 0 {
-		ctxtime.Sleep(ctx, min(wait.Duration(), max(c.opts.Timeout, firstLease)+commitsWithin))
+	// No deadline lies beyond an ID's life. Such a part is damaged, and a server is to say so at once.
+	if wait := (token.UnansweredIn(b.token, c.markedCluster()).Until - c.clock.clusterTime(time.Now())).Duration(); wait > 0 && wait <= idLife {
+		ctxtime.Sleep(ctx, min(wait, max(c.opts.Timeout, firstLease)+commitsWithin))
 		b.began = 0
 	}
 }

@@ -284,7 +284,7 @@ func forgedCookies(s *stage) {
 	foreign, future := own, own
 	foreign.Cluster++
 	future.Now += stamp.Span(time.Hour)
-	for _, value := range []string{"garbage", "", "<b>", s.token[1:], foreign.String(), strings.Repeat(future.String()+".", 80) + "new"} {
+	for _, value := range []string{"garbage", "", "<b>", "w-1-0", "w-99999999999999999-1", s.token[1:], foreign.String(), strings.Repeat(future.String()+".", 80) + "new"} {
 		b := s.browser()
 		b.forge(value)
 		b.forge(s.token)
@@ -300,6 +300,11 @@ func forgedCookies(s *stage) {
 		b.send(http.MethodGet, "!BADTOKEN", s.east, s.get("never"))()
 		b.send(http.MethodGet, "nil", s.east, s.get("never"))
 	}
+	// A client's own part has no checksum, and a write waits for its time.
+	b := s.browser()
+	b.forge(token.Unanswered{Until: future.Now, Count: 1}.Text(0))
+	b.send(http.MethodPost, "!BADTOKEN", s.east, s.set("k", "refused"))()
+	b.send(http.MethodPost, "ok", s.east, s.set("other", "v"))
 }
 
 func browserAfterLost(s *stage) {

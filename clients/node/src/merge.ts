@@ -1,6 +1,6 @@
 // Keeps a session's token short after a wide fan-out, by having a server merge its branches. One merge at a time takes
 // them all. A call waits for one that began after it came, and no longer. The marks that streams have left are resolved here too.
-import { delayUntil } from "./clock.js";
+import { delayUntil, ID_LIFE_MS } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
@@ -53,7 +53,9 @@ export class Merger {
    * call that timed out meanwhile would leave a new write in doubt, and so would the next.
    */
   unansweredMs(session: Session): number {
-    return Math.min(unansweredIn(session.tokens(), this.region.cluster).until / 1000 - this.region.now, MAX_UNANSWERED_MS);
+    const ms = unansweredIn(session.tokens(), this.region.cluster).until / 1000 - this.region.now;
+    // No deadline lies beyond an ID's life. Such a part is damaged, and a server is to say so at once.
+    return ms > ID_LIFE_MS ? 0 : Math.min(ms, MAX_UNANSWERED_MS);
   }
 
   /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */

@@ -30,7 +30,7 @@ export const joined = (tokens: readonly string[], marks: Iterable<string> = []):
 /** The sign of a fallback to the database. */
 export const isBypass = (part: string): boolean => /^db-(?!0{16})[\da-f]{16}$/.test(part);
 
-const UNANSWERED = /^w-(\d{1,17})-(\d{1,5})(?:-([\da-f]{8}))?$/;
+const UNANSWERED = /^w-(\d{1,16})-([1-9]\d{0,4})(?:-([\da-f]{8}))?$/;
 const MAX_UNANSWERED = 16_383;
 
 /** Stands for writes that may land until a time in microseconds. Their longest chain has `count` of them. */

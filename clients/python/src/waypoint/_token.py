@@ -23,7 +23,7 @@ SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas
 
 BYPASS = re.compile(r"db-((?!0{16})[0-9a-f]{16})")
 """The sign of a fallback to the database."""
-_UNANSWERED = re.compile(r"w-([0-9]{1,17})-([0-9]{1,5})(?:-([0-9a-f]{8}))?")
+_UNANSWERED = re.compile(r"w-([0-9]{1,16})-([1-9][0-9]{0,4})(?:-([0-9a-f]{8}))?")
 _MAX_UNANSWERED = 16_383
 _WORDS = re.compile(rf"{NEW}|{BROKEN}|{BYPASS.pattern}|{_UNANSWERED.pattern}|{ALL}(-[A-Za-z0-9_-]{{10,43}})?")
 

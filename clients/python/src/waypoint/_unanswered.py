@@ -5,6 +5,7 @@ The client joins a part with that time to the token, and a server then moves the
 
 from collections.abc import Sequence
 
+from ._clock import ID_LIFE
 from ._locks import holding
 from ._region import Backend
 from ._token import unanswered_in, unanswered_part
@@ -31,7 +32,8 @@ async def await_unanswered(sent: Sequence[str], backend: Backend) -> float:
     if not any(token.startswith("w-") for token in sent):
         return 0
     now = backend.known_time() or await backend.now()
-    if (wait := min(unanswered_in(sent, backend.mark()).until / 1e6 - now, _LONGEST_WAIT)) <= 0:
+    # No deadline lies beyond an ID's life. Such a part is damaged, and a server is to say so at once.
+    if not 0 < (wait := unanswered_in(sent, backend.mark()).until / 1e6 - now) <= ID_LIFE:
         return 0
-    await backend.sleep(wait)
+    await backend.sleep(wait := min(wait, _LONGEST_WAIT))
     return wait
