@@ -113,11 +113,14 @@ func (g *Gateway) place(c *usual.Call, key []byte, at *usual.Place) bool {
 }
 
 // UsualDue reports whether FlushUsual has anything to do.
-func (g *Gateway) UsualDue() bool { return g.entry.Loaded() || g.entry.Gathered() > 0 }
+func (g *Gateway) UsualDue() bool {
+	return g.entry.Loaded() || g.entry.Gathered() > 0 || g.hotTag.due()
+}
 
 // FlushUsual takes the answers that have been gathered, and sends the frames of asks.
 func (g *Gateway) FlushUsual() {
 	g.entry.TakeAnswers()
+	g.unpark()
 	g.entry.Flush()
 }
 

@@ -50,7 +50,7 @@ A direct client sends a key's reads straight to its replicas, where no node can 
 
 ## What is left
 
-- Many keys of one hash tag share frames, but not asks.
+- Many keys of one hash tag share frames, but not asks. They have [a window](a-window-for-a-hot-tag.md).
 - Riders ask for themselves if the key has an open atomic write, or if they are loads and it is missing.
 - A snapshot whose frame is held back until the horizon has passed its view is taken again alone.
 - A node cannot tell that a caller has given up. It drops only the asks whose calls it has itself ended.
