@@ -82,6 +82,39 @@ func TestVouchesOutliveALossOfPowerToAnyTwoReplicas(t *testing.T) {
 	}
 }
 
+// The coordinator is then the only replica with the write, and has never heard that it was committed.
+// If it loses power too, the write may be among the group's last, which are lost. Its session must be told.
+func TestVouchesOutliveTheDisksOfBothPeers(t *testing.T) {
+	for _, fault := range []string{"stays up", "crashes", "syncs, and loses power"} {
+		t.Run("the coordinator "+fault, func(t *testing.T) {
+			direct(t, Disaster, []int{6}, quickLinks, func(w *world) {
+				c, group, mend := w.writeUnknownToItsCoordinator()
+				for _, peer := range group[1:] {
+					peer.pipeTo(group[0].id).sever(ms)
+				}
+				w.wipe(group[1:])
+				switch fault {
+				case "crashes":
+					w.crashFor(group[0], w.between(ms, second))
+				case "syncs, and loses power":
+					group[0].beginSync()
+					w.runFor(100 * ms)
+					group[0].cutPower(0)
+					group[0].start()
+				}
+				w.runFor(w.between(100*ms, second))
+				mend()
+				startAll(group[1:])
+				w.runFor(10 * second)
+				w.endWaits()
+				if w.readBack(c, 3*second, gateway.ErrTryAgain, gateway.ErrLost); fault != "syncs, and loses power" {
+					w.expectEverywhere(c)
+				}
+			})
+		})
+	}
+}
+
 func TestVouchesOfOnePeerEndNoWrite(t *testing.T) {
 	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
 		entry, group := w.forwardedGroup(ms)

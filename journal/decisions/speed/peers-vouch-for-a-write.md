@@ -50,4 +50,6 @@ With the relay's own rounds, on shared cores, two turns of each gave a booking 1
 
 ## Checks
 
-The simulator's stories cut the peers off from the coordinator, so that a write is acknowledged which it has not committed. Any two replicas then lose power, and the third may crash too. `mutants writes` lays five flaws over the vouches.
+The simulator's stories cut the peers off from the coordinator, so that a write is acknowledged which it has not committed. Any two replicas then lose power, or both peers their disks, and the third may crash too. `mutants writes` lays five flaws over the vouches.
+
+**One case is worse than before.** If both peers lose the write before the coordinator hears from either, and the coordinator then loses power, it drops the entry as uncommitted, even from a synced disk. Before, that write would not have been acknowledged. All three replicas have then failed, and the write is one of the group's last, so the manual's bound holds. The story checks that its session is refused, and is never shown the older value.
