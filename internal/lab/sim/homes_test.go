@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -323,6 +324,49 @@ func TestHomesShowAWriteInItsCallersRegion(t *testing.T) {
 			w.insist(far[i%len(far)], write)
 			if got := w.insist(far[(i+1)%len(far)], gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0].Value; string(got) != string(value) {
 				w.failf("stale: %q, and not %q", got, value)
+			}
+		}
+	})
+}
+
+// The first change of TTL that goes to the new home gets there before it shows the last write that was made here.
+func TestHomesLetAPlainChangeOfTTLSeeItsRegionsWritesFromBeforeThem(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, farthest, func(w *world) {
+		far := w.regions[1]
+		for round := range 8 {
+			w.changeHomes(topology.HomeChange{Do: topology.FreeKeys, Prefix: string(seat)})
+			w.runFor(second)
+			w.after(w.spread(ms, 20*ms), func() { w.changeHomes(seatAt(0)) })
+			for end := w.now + 300*ms; w.now < end; {
+				value := fmt.Append(nil, round, w.now)
+				w.insist(far[0], w.seatOp(gateway.Set, value))
+				got := w.insist(far[1], gateway.Op{Kind: gateway.Expire, Plain: true, Keys: [][]byte{seat}, TTL: 60 * second}).Results[0].Value
+				if string(got) != string(value) {
+					w.failf("stale: a change of TTL found %q after %q", got, value)
+				}
+			}
+		}
+	})
+}
+
+// The write before has an ID that leads, and was made here.
+func TestHomesLetAPlainWriteBeatItsRegionsWritesFromBeforeThem(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, farthest, func(w *world) {
+		far := w.regions[1]
+		w.highest += 60 * second
+		for round := range 8 {
+			w.changeHomes(topology.HomeChange{Do: topology.FreeKeys, Prefix: string(seat)})
+			w.runFor(second)
+			w.after(w.spread(ms, 20*ms), func() { w.changeHomes(seatAt(0)) })
+			for end := w.now + 300*ms; w.now < end; {
+				value := fmt.Append(nil, round, w.now)
+				op := w.seatOp(gateway.Set, []byte("x"))
+				op.ID.Time += 240 * ms
+				w.insist(far[0], op)
+				w.insist(far[1], gateway.Op{Kind: gateway.Set, Plain: true, Keys: [][]byte{seat}, Value: value})
+				if got := w.insist(far[1], gateway.Op{Plain: true, Keys: [][]byte{seat}}).Results[0].Value; string(got) != string(value) {
+					w.failf("stale: found %q after %q", got, value)
+				}
 			}
 		}
 	})

@@ -22,7 +22,7 @@ import (
 // announces the node's floor. A decision in this region seldom depends on more, and then needs no second.
 
 var (
-	errUnpolled = fmt.Errorf("%w a plain decision or delete waits for every shard of its region, and one did not answer in time; nothing was done", ErrTryAgain)
+	errUnpolled = fmt.Errorf("%w a plain decision, delete or change of TTL waits for every shard of its region, and one did not answer in time; nothing was done", ErrTryAgain)
 	errUnspread = fmt.Errorf("%w the key's home has answered, but not every shard of this region could show that in time; the write may have taken effect", ErrTryAgain)
 )
 
@@ -57,8 +57,12 @@ type polledFor struct {
 	polled  bool
 }
 
-// handsOver reports whether an Op may release a lock, to a holder in another region.
+// handsOver reports whether an Op may release a lock, to a holder in another region. A far change of TTL needs
+// the first poll too: it reads in a home that may be new, and not yet show what this region wrote before.
 func (g *Gateway) handsOver(op *Op) bool {
+	if op.Kind == Expire {
+		return op.Plain && g.isHomedAbroad(op.Keys[0])
+	}
 	if !op.Plain || op.Kind != Decide && !op.deletes() || !g.hasOtherRegions() {
 		return false
 	}

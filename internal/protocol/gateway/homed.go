@@ -27,10 +27,11 @@ var (
 
 // homing is what an Op knows of the home of its keys, which is its decidedIn.
 type homing struct {
-	// homed says that it has one, and mixed that some of its keys are free.
-	homed, mixed bool
-	// outbidding says that it waits for the versions of those, and outbid that it has them.
-	outbidding, outbid bool
+	// homed says that it has one.
+	homed bool
+	// outbidding says that it waits for the versions that its keys have in this region, and outbid that
+	// it has them. Here marks the Op that fetches those.
+	outbidding, outbid, here bool
 }
 
 // inHome reports whether the Op's round goes to its decidedIn.
@@ -39,11 +40,10 @@ func (op *Op) inHome() bool { return op.far.homed || op.decides() }
 // findHome routes a write by the node's table.
 func (g *Gateway) findHome(op *Op) error {
 	h := &op.far.homing
-	h.homed, h.mixed = false, false
+	h.homed = false
 	for _, key := range op.Keys {
 		switch r, homed := g.env.Scopes.WrittenIn(key); {
 		case !homed:
-			h.mixed = true
 		case h.homed && r != op.decidedIn:
 			return ErrAcrossHomes
 		default:
@@ -61,12 +61,12 @@ func (g *Gateway) refuseForHomes(op *Op) bool {
 	var err error
 	if op.Kind == Decide {
 		err = g.checkOneHome(op.Keys)
-	} else if op.is(writes|forWrites) && g.env.Scopes.HasHomes() {
+	} else if op.is(writes|forWrites) && g.env.Scopes.HasHomes() && !op.far.here {
 		err = g.findHome(op)
 	}
 	switch {
 	case err == nil:
-		return op.is(writes|forWrites) && g.outbidsFreeKeys(op)
+		return op.is(writes|forWrites) && g.outbidsHere(op)
 	case errors.Is(err, ErrTryAgain), errors.Is(err, ErrBusy):
 		g.split(op)
 		for i := range op.parts { // a run's other writes can go on
@@ -123,31 +123,39 @@ func (g *Gateway) checkHomed(key []byte) error {
 	return fmt.Errorf("%w; run: waypoint home set %q %s", ErrFree, prefix, g.regionName(home))
 }
 
-// outbidsFreeKeys reports whether a plain write waits for the versions that its free keys have in this
-// region. It must beat those, and the home to which it goes may not have them yet.
-func (g *Gateway) outbidsFreeKeys(op *Op) bool {
+// outbidsHere reports whether a plain write waits for the versions that its keys have in this region. It must beat those,
+// and the home to which it goes may not have them yet: a key may be free, or have been written here until just now.
+func (g *Gateway) outbidsHere(op *Op) bool {
 	h := &op.far.homing
-	if !h.homed || !h.mixed || h.outbid || op.decidedIn == g.home || !op.Plain {
+	if !h.homed || h.outbid || op.decidedIn == g.home || !op.Plain {
 		return false
 	}
-	if op.heldFor = errReadLate; h.outbidding {
+	if h.outbidding {
+		op.heldFor = errReadLate
 		return true
 	}
+	blind := op.Kind != Del && op.Kind != Expire // those poll instead; see handsOver
 	free := &Op{Kind: Outbid, Plain: true, Token: op.Token, Place: op.Place, Waited: op.Waited}
 	for _, key := range op.Keys {
-		if !g.isHomedAbroad(key) {
+		if !g.isHomedAbroad(key) || blind && g.env.Scopes.Of(key).Has(g.home) {
 			free.Keys = append(free.Keys, slices.Clone(key))
 		}
 	}
+	if len(free.Keys) == 0 {
+		return false
+	}
+	op.heldFor, free.far.here = errReadLate, true
+	mixed := slices.ContainsFunc(op.Keys, func(key []byte) bool { return !g.isHomedAbroad(key) })
 	slot, since := op.slot, op.since
 	free.Done = func(*Op) {
 		if slot < len(g.ops) && g.ops[slot] == op && op.since == since { // it has not timed out
-			h.outbidding, h.outbid = false, free.Err == nil
+			h.outbidding, h.outbid = false, free.Err == nil || !mixed && errors.Is(free.Err, errOvertaken) // the home judges that again
 			op.Token.Now, op.Beats = max(op.Token.Now, free.Token.Now), max(op.Beats, free.Beats)
 		}
 	}
-	h.outbidding = true
-	op.deadline += g.farTrip(op.decidedIn) // their scope may be far as well
+	if h.outbidding = true; mixed {
+		op.deadline += g.farTrip(op.decidedIn) // a free key's scope may be far as well
+	}
 	g.Submit(free)
 	return true
 }

@@ -23,7 +23,7 @@ As a stand-in, `SET` and `DEL` were first sent through `WP.DO`. Four of the know
 | Every write of a homed key is a decision. | A cluster of one region would pay Paxos for each `SET`, and homed keys would take no fills, large values or atomic writes. |
 | Chosen: it is an ordinary write, made in the home. | |
 
-A far write takes all its rounds in the home, as a scope's far write does. Its caller's region also keeps the key, so the answer waits until that region shows the write. An atomic write with keys of two homes is refused. One with homed and free keys is made in the home, and a plain one first learns the free keys' versions in its own region, so that it beats what that region has acknowledged.
+A far write takes all its rounds in the home, as a scope's far write does. Its caller's region also keeps the key, so the answer waits until that region shows the write. An atomic write with keys of two homes is refused. One with homed and free keys is made in the home, and any plain far write first learns its keys' versions in its own region, so that it beats what that region has acknowledged.
 
 Reserved keys, such as pins, are never homed. The Python suite found that a rule for `""` had sent pins to the home.
 

@@ -20,7 +20,8 @@ var homeMutants = []mutant{
 	{"fenceWithoutPast", fence, "past := d.Env.Fence.Past", "var past stamp.Vector"},
 	{"forgetFence", "protocol/wire/decision.go", "fenced := m.Fenced != 0", "fenced := false"},
 	{"noAnnouncement", "protocol/gateway/faranswers.go", "op.Plain || op.far.homed && !op.is(ticketed)", "op.Kind == Decide && op.Plain"},
-	{"missFreeKeys", homedCalls, "if !h.homed || !h.mixed ||", "if true || !h.mixed ||"},
+	{"missFreeKeys", homedCalls, "if !g.isHomedAbroad(key) || blind", "if g.isHomedAbroad(key) && blind"},
+	{"missKeysJustHomed", homedCalls, "|| blind &&", "|| false && blind &&"},
 	{"countByPeek", homedCalls, "return op.Kind == Del && op.Plain &&", "return false && op.Plain &&"},
 	{"countWithoutDeleting", deletes, "if found && !top.Less(version) {", "if false {"},
 }

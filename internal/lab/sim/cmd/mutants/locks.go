@@ -6,6 +6,7 @@ const handover = "protocol/gateway/handover.go"
 var lockMutants = []mutant{
 	{"releaseWithoutPoll", handover, "op.Token.Saw(&past, 0)", "_ = past"},
 	{"deleteWithoutPoll", handover, " && !op.deletes() ||", " ||"},
+	{"retimeWithoutPoll", handover, "op.Plain && g.isHomedAbroad(op.Keys[0])", "false"},
 	{"grantUnspread", handover, "g.handovers.shown.Covers(&past) {", "true {"},
 	{"pollAnnouncesNothing", "protocol/node/gathering.go", "announced.Merge(&n.env.Askers[i].Announced)", "_ = i"},
 }
