@@ -24,6 +24,8 @@ A replica journals its announcements before anyone hears that it has them, and a
 
 **What is left.** The frame is not synced, even with `sync = "always"`. So a loss of power can still take it, as `TestAnnouncementsAreLostWithThePower` shows. The oracle does not excuse that. The write itself is safe in its home.
 
+One more option was not tried. With `sync = "always"`, a replica would report only the announcements that it has synced, and answer once a peer has reported the same. That needs no new message and holds back no read. But each far write and each plain decision would wait for two syncs in turn, within the 100 ms that its poll has.
+
 ## A `DEL` that answers 0
 
 A `DEL` can answer 0 and still erase a `SET` that was under way. That breaks no promise of a58caa59, whose manual says that `DEL` counts keys before it deletes them. The oracle has no new excuse for it: its only new rule is about deletes that answer 1.

@@ -37,6 +37,20 @@ From eu-west, with the home in us-east, beside a load average of 40. One `INCR` 
 
 The scripts took two trips because a connection's first input of over 4 KiB is read in two pieces.
 
+**rate-limiter-flexible misses its goal of half a local Valkey's rate.** These are its checks a second on one ioredis connection, over 1,000 keys. They are medians of three runs of 1.5 s, at 121a053a on a quiet machine of 32 cores.
+
+| server | 100 callers | 1,000 callers |
+| --- | --- | --- |
+| Valkey | 63,000 | 59,000 |
+| one region | 12,200 | 20,700 |
+| three regions, each with its own keys | 9,800 | 16,900 |
+| three regions, in the home | 4,200 | 16,500 |
+| three regions, from eu-west | 450 | 2,600 |
+
+A connection has one run under way at a time, of at most 512 keys. In a profile, scripts took 31% of the nodes' time, and about two thirds of that went into making each run's interpreter and its `redis` table.
+
+In the same runs a lone plain `SET` took 0.5 ms. A `DEL` took as long for a free key, 0.8 ms in a cluster of one region, and 1.4 ms in the home of one of three, where it also polls.
+
 ## A wrong guess
 
 We first left out the read with which a plain decision begins, since the decider can wait for a fresh report itself. But a node that is cut off then has to answer that the write may have been made, where it had said that nothing was, and stock clients leave a node only on the latter. The read stays, unless a poll has taken its place.

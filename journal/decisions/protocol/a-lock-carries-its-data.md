@@ -44,3 +44,7 @@ Those locks found a bug in the first draft. A delete that waited for its poll be
 ## What it leaves
 
 A lock that expires carries nothing. Nor does any lock carry another connection's write to a scope that the writer's region does not keep, since no shard there knows of it. Plain reads from outside go to the same region as that write, so only readers in the scope's other regions can miss it.
+
+## From outside
+
+`test/witness` has a giver in any region write a free key and set a baton, and a taker ask for that and then read the key, all by plain commands on four connections. With the poll left out, 1 of 112 such reads missed. It also pipelines plain increments among those with tokens, and compares two keys that one script changes. That comparison **missed** a server that shows the two apart, in 184 snapshots; the simulator catches that flaw. The witness has no prefix that each region keeps for itself.
