@@ -15,6 +15,8 @@ type copyQueue struct {
 	// line has the replicas that began a copy from a neighbour, which may since have ended.
 	// They go one at a time. Every copy under way also carries all of its shard's new
 	// writes, and its steps stand on the link ahead of the neighbour's reports and replies.
+	//
+	// Founders line up for another region too, so that their peers can copy the first shards meanwhile.
 	line []*copying
 }
 
@@ -117,7 +119,7 @@ func (s *copySource) urgent(copier topology.NodeID) bool {
 func (s *copying) lineUp() {
 	q := &s.env.Repair
 	q.line = slices.DeleteFunc(q.line, func(other *copying) bool { return other == s || other.source == 0 })
-	if s.source.Region() == s.home {
+	if s.source.Region() == s.home || s.phase != wire.Active {
 		q.line = append(q.line, s)
 	}
 }
@@ -134,8 +136,19 @@ func (q *copyQueue) first(source topology.NodeID, active bool) *copying {
 }
 
 func (s *copying) hasTurn() bool {
-	first := s.env.Repair.first(s.source, s.phase == wire.Active)
-	return first == nil || first == s
+	ahead, atOnce := 0, 1
+	if s.source.Region() != s.home {
+		atOnce = farAtOnce
+	}
+	for _, other := range s.env.Repair.line {
+		if other == s {
+			return ahead < atOnce
+		}
+		if other.source == s.source && (other.phase == wire.Active) == (s.phase == wire.Active) {
+			ahead++
+		}
+	}
+	return true
 }
 
 // giveUpOn ends the copies from a source that is silent, so that each in line

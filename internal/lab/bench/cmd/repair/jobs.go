@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // job is timed from the start of its act to the end. Both its steps run under the load, and prepare may be nil.
@@ -30,6 +32,7 @@ var jobs = []job{
 	{"down", "leaves a killed node down for 8 s, for comparison; a job that starts it must follow", kill, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }, nil, 0},
 	{"crash", "starts a node that has just been killed", kill, thenReady(fault("restart", struck)), nil, 7 * time.Second},
 	{"absence", "starts a node that was killed -away ago", thenAway(kill), thenReady(fault("restart", struck)), away, 10 * time.Second},
+	{"pause", "wakes a node that was frozen -away ago", thenAway(fault("pause", struck)), wake, away, 10 * time.Second},
 	{"rebuild", "starts a node with an empty disk", fault("kill", struck), thenReady(fault("wipe", struck)), nil, 10 * time.Second},
 	{"drain", "moves a node's replicas to a new one; no job may strike it afterwards", addHeir, command("drain", struck), nil, 10 * time.Second},
 	{"region", "adds a region of three nodes, with no delay between the two", startRegion, addRegion, nil, 20 * time.Second},
@@ -72,6 +75,14 @@ func thenAway(first step) step {
 
 func thenReady(first step) step {
 	return func(ctx context.Context, r *rig) error { return cmp.Or(first(ctx, r), r.WaitReady(ctx)) }
+}
+
+// wake ends once the node's replicas all serve, with what was written while it was frozen.
+func wake(ctx context.Context, r *rig) error {
+	woken := stamp.Of(time.Now())
+	return cmp.Or(fault("resume", struck)(ctx, r), r.await(ctx, func(_ int, now *survey.Report) bool {
+		return now.Now > woken && !slices.ContainsFunc(now.Replicas, func(s replica.Status) bool { return !s.Serving })
+	}))
 }
 
 // heal ends once every node shows all that the other region wrote during the cut.
