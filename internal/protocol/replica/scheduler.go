@@ -85,6 +85,11 @@ func (env *Env) CatchUp(most int) int {
 	return most
 }
 
+// settleGain returns each replica's part of that, for settling. Together they must leave a tick short.
+func (env *Env) settleGain() int {
+	return max(env.CatchUp(settleGain*typicalReplicas)/max(env.Replicas, typicalReplicas), minSettle)
+}
+
 // roomForRepair is Outbox.Room for a job that last took a step at sentAt.
 func (env *Env) roomForRepair(to topology.NodeID, sentAt stamp.Time) int {
 	room := env.Out.Room(to)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/cpu"
 
@@ -12,8 +13,8 @@ import (
 // leave once it is wanted.
 //
 // It differs from sync.RWMutex in two ways; see journal/decisions/speed/reads-on-every-core.md. Waiters
-// spin before they sleep, since waking takes longer than most holds. And the lock is never
-// handed to a sleeper, which would keep everyone waiting until that had a processor.
+// spin before they sleep, since waking takes longer than most holds. And the lock is not
+// kept for a sleeper, which would keep everyone waiting until that had a processor, unless it has waited long.
 type sharedLock struct {
 	_     cpu.CacheLinePad
 	owned atomic.Bool
@@ -22,7 +23,10 @@ type sharedLock struct {
 	// next says that a would-be owner is spinning outside the line.
 	next atomic.Bool
 	// asleep says that the first in line waits for freed.
-	asleep  atomic.Bool
+	asleep atomic.Bool
+	// starved says that it has waited for starvedAfter, so that would-be owners must get in line. inLine counts those that are.
+	starved atomic.Bool
+	inLine  atomic.Int32
 	_       cpu.CacheLinePad
 	readers atomic.Int32
 	_       cpu.CacheLinePad
@@ -36,7 +40,9 @@ func (l *sharedLock) init() {
 
 // Lock makes the caller the owner.
 func (l *sharedLock) Lock() {
-	if !l.tryOwn() {
+	if l.starved.Load() {
+		l.queue(l.tryOwn)
+	} else if !l.tryOwn() {
 		// One that is ready to take over keeps the lock busy. More would spin for nothing.
 		next := l.next.CompareAndSwap(false, true)
 		owned := next && l.spin(l.tryOwn)
@@ -54,7 +60,7 @@ func (l *sharedLock) Lock() {
 
 // TryLock is Lock, if that needs no wait.
 func (l *sharedLock) TryLock() bool {
-	if !l.unshared() || !l.tryOwn() {
+	if l.starved.Load() || !l.unshared() || !l.tryOwn() {
 		return false
 	}
 	if !l.unshared() {
@@ -116,14 +122,22 @@ func (l *sharedLock) tryShare() bool {
 
 // queue waits in line, and returns once try has succeeded, which only an owner can prevent.
 func (l *sharedLock) queue(try func() bool) {
+	began := time.Now()
+	l.inLine.Add(1)
 	l.line <- struct{}{}
 	// Asleep is set before each last try, so an Unlock that the try misses will see it.
 	for !l.spin(try) {
+		if time.Since(began) > starvedAfter {
+			l.starved.Store(true)
+		}
 		l.asleep.Store(true)
 		if try() {
 			break
 		}
 		<-l.freed
+	}
+	if last := l.inLine.Add(-1) == 0; l.starved.Load() && (last || time.Since(began) <= starvedAfter) {
+		l.starved.Store(false)
 	}
 	<-l.line
 }

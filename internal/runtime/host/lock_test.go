@@ -86,3 +86,26 @@ func TestReadersOverlapAndAreToldOfAnOwner(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOwnerThatComesStraightBackWaitsForOneThatIsStarved(t *testing.T) {
+	var l sharedLock
+	l.init()
+	l.Lock()
+	var had atomic.Bool
+	go func() {
+		l.Lock()
+		had.Store(true)
+		l.Unlock()
+	}()
+	for !l.asleep.Load() {
+		runtime.Gosched()
+	}
+	l.starved.Store(true)
+	l.Unlock()
+	if l.Lock(); !had.Load() {
+		t.Error("it took the lock out of turn")
+	}
+	if l.Unlock(); l.starved.Load() {
+		t.Error("owners must still get in line, though nobody waits")
+	}
+}
