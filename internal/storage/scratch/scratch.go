@@ -141,8 +141,9 @@ func (f *diskFile) empty(bytes int64) {
 	if bytes <= small {
 		_ = f.Truncate(0)
 	} else if fresh, err := createUnnamed(f.dir); err == nil {
-		go f.File.Close()
+		old := f.File
 		f.File = fresh
+		go old.Close()
 	}
 }
 
