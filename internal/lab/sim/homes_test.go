@@ -354,7 +354,7 @@ func TestHomesLetAPlainWriteBeatItsRegionsWritesFromBeforeThem(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, farthest, func(w *world) {
 		far := w.regions[1]
 		w.highest += 60 * second
-		for round := range 8 {
+		for round := range 50 { // about one in thirty has the timing
 			w.changeHomes(topology.HomeChange{Do: topology.FreeKeys, Prefix: string(seat)})
 			w.runFor(second)
 			w.after(w.spread(ms, 20*ms), func() { w.changeHomes(seatAt(0)) })
