@@ -14,7 +14,8 @@ func (s *Replica) DoChores(budget int, until stamp.Time) (settled int, done bool
 }
 
 func (s *upkeep) doChores(budget int, until stamp.Time) (settled int, done bool) {
-	if !s.hasFewChores() {
+	if logs, unsettled := s.HeapBytes(); !s.areFew(max(logs, unsettled)) {
+		s.choresUntil = 0
 		return 0, true
 	}
 	before := s.unsettled()
@@ -25,11 +26,13 @@ func (s *upkeep) doChores(budget int, until stamp.Time) (settled int, done bool)
 	return before - s.unsettled(), done
 }
 
-// putsOffChores reports whether a tick leaves its settling and trimming to doChores.
-func (s *upkeep) putsOffChores() bool { return s.env.Mono < s.choresUntil && s.hasFewChores() }
+// putsOffChores reports whether a tick leaves its settling and trimming to doChores. Meanwhile the logs grow only by what is unsettled.
+func (s *upkeep) putsOffChores() bool {
+	_, _, unsettled := s.store.Sizes()
+	return s.env.Mono < s.choresUntil && s.areFew(unsettled)
+}
 
-// hasFewChores reports whether neither the time that they take nor the memory that they free matters.
-func (s *upkeep) hasFewChores() bool {
-	logs, unsettled := s.HeapBytes()
-	return max(logs, unsettled) < min(maxChoreBytes, s.env.UnsettledBytes/2, s.env.ThinBytes/2) && s.spilled.Empty()
+// areFew reports whether neither the time that so many bytes take nor their memory matters.
+func (s *upkeep) areFew(bytes int64) bool {
+	return bytes < min(maxChoreBytes, s.env.UnsettledBytes/2, s.env.ThinBytes/2) && s.spilled.Empty()
 }

@@ -2,7 +2,7 @@
 
 - About: settling, trimming and writing out the journal in a node's rest, and in bulk
 - State: current
-- Test: `TestAnEarlyDrainWaitsForHalfATail`
+- Test: `TestTicksLeaveLittleToChoresAndNotForLong`, `TestAnEarlyDrainWaitsForHalfATail`
 
 ## The problem
 
@@ -22,6 +22,8 @@ These are whole nodes' CPU, by [the method of two halves](../../measurements/wha
 The second row lost half of its gain to compaction. The arena closes its holes after 80 ms with no allocation, and a node that settled every 96 ms looked calm in between. Waiting longer everywhere made a full node stay full for longer, which a directed test of the simulator caught. So a tick that puts its settling off now says so.
 
 The period is 48 ms, since the gain hardly depends on it and a chore then takes about 0.6 ms. A node does one only in a rest of half a round or 1.5 ms, which it has when it finished early. It also writes out the journal's tail there once that is half full. An append used to do that for 0.4 ms, in one round of six on a machine of ten nodes.
+
+Passes over the calendars, which free expired values, are chores too, unless the node evicts or is over half full.
 
 Ticks take the work back if no chore has finished for 192 ms, or if a replica's logs or unsettled entries pass 4 MiB or half of their budget. So a starved node, a backlog and a node with no rounds all go on as before.
 

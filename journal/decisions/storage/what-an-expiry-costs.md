@@ -27,4 +27,8 @@ On a quiet machine it went from 843, 862 and 962 to 367, 357 and 390, with the s
 
 Each of a store's two calendars now takes 1 to 2 bytes a key as the table grows, in place of 0.25 to 0.5. That is now charged to the arena, and was not counted before. A planned restart joins buckets by four, so its note is no larger.
 
-About half of what is left is still the look at neighbours, and a third is making and dropping the tombstone.
+About half of what was left was still the look at neighbours, and a third making and dropping the tombstone.
+
+## Eighths
+
+Most neighbours have no time at all. So a bucket also has a byte, with a bit for each eighth of its hashes in which a record was noted. A visit reads only those records. In three turns, side by side, a copy's share went from 656, 617 and 664 ns to 526, 485 and 500. The byte adds an eighth to a calendar. A planned restart does not carry it, and begins with every bit set.
