@@ -56,14 +56,12 @@ const (
 	watchSilence, watchBegin = 2 * time.Second, 4 * time.Second
 	// watchPause is the longest that a watch waits before it moves, so that thousands do not arrive at once.
 	watchPause = 100 * time.Millisecond
-	// watchTriesAtHome is how many servers of its own region a watch tries before it goes to others too.
-	watchTriesAtHome = 3
 )
 
 // Watch yields the changes of some keys, each once it is visible in the region. The token of
 // a change or a reset is first merged into the context's session, so reads with that context reflect it.
 //
-// A watch has a connection of its own, and moves to another server if that fails. It ends when the
+// A watch has a connection of its own, and moves to another server of the region if that fails. It ends when the
 // loop does, or with an error: the context's, a refusal, or the last failure once no server has given it
 // progress for Options.Timeout. A loop that falls 8 MiB behind its events gets an EventReset.
 func (c *Client) Watch(ctx context.Context, opts WatchOptions) iter.Seq2[Event, error] {
@@ -112,7 +110,7 @@ func (w *watch) run(ctx context.Context, opts *WatchOptions) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
-	for s := c.routes.Load().any.pick(nil); ; {
+	for s := w.after(nil); ; {
 		err := w.follow(ctx, s.addr)
 		refusal, _ := errors.AsType[*ServerError](err)
 		switch {
@@ -140,16 +138,15 @@ func (w *watch) run(ctx context.Context, opts *WatchOptions) (err error) {
 	}
 }
 
-// after returns the server to go to from one that has failed the watch.
+// after returns the server to go to from one that has failed the watch, if any. It is of the client's own
+// region, since a watch that went abroad would stay there, and no longer tell what the client's reads show.
 func (w *watch) after(failed *server) *server {
-	r := w.client.routes.Load().any
-	others := slices.Clone(r.servers)
-	if w.failures >= watchTriesAtHome {
-		others = append(others, r.lastResort...)
-	}
-	others = slices.DeleteFunc(others, func(s *server) bool { return s == failed || s.down.Load() })
+	home := w.client.routes.Load().servers
+	others := slices.DeleteFunc(slices.Clone(home), func(s *server) bool { return s == failed || s.down.Load() })
 	if len(others) == 0 {
-		return r.pick(failed)
+		others = home
+	} else if failed == nil {
+		return others[0]
 	}
 	return others[rand.N(len(others))]
 }

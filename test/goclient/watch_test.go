@@ -59,3 +59,41 @@ func TestAWatchOutlivesItsServer(t *testing.T) {
 		t.Errorf("the watch of a closed client ended with %v", err)
 	}
 }
+
+// Another region's changes say nothing of these keys, and a cut may keep others from it.
+func TestAWatchKeepsToItsRegion(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
+	cluster.Home("set", "rate:", "--each-region")
+	watch := func(from string, names ...string) func() (client.Event, error, bool) {
+		opts := client.Options{Timeout: 10 * time.Second}
+		for _, name := range names {
+			opts.Addrs = append(opts.Addrs, cluster.Node(name).Addr)
+		}
+		c := testutil.Must(client.Dial(t.Context(), opts))
+		next, stop := iter.Pull2(c.Watch(client.WithSession(t.Context(), client.NewSession()), client.WatchOptions{Prefix: "rate:", From: from}))
+		t.Cleanup(func() { stop(); _ = c.Close() })
+		return next
+	}
+	expectReset := func(next func() (client.Event, error, bool)) string {
+		t.Helper()
+		e, err, _ := next()
+		if e.Kind != client.EventReset {
+			t.Fatalf("got %+v, %v; want a reset", e, err)
+		}
+		return e.Cursor
+	}
+	east, west := watch("", "us-east-1"), watch("", "us-west-1", "us-east-1")
+	expectReset(east)
+	expectReset(watch(expectReset(west), "us-east-1"))
+
+	for _, name := range []string{"us-west-1", "us-west-2", "us-west-3"} {
+		cluster.Fault("kill " + name)
+	}
+	e, err, _ := west()
+	for err == nil && e.Kind == client.EventProgress {
+		e, err, _ = west()
+	}
+	if !client.Retryable(err) {
+		t.Errorf("with its region gone, the watch gave %+v, %v", e, err)
+	}
+}

@@ -11,7 +11,6 @@ import { checkKey, checkKeys } from "./words.js";
 const [SILENCE_MS, BEGIN_MS] = [2000, 4000];
 /** The longest before a watch moves, so that thousands do not arrive at once. */
 const PAUSE_MS = 100;
-const TRIES_AT_HOME = 3;
 
 /** Give either `keys` or a `prefix`. */
 export interface WatchOptions {
@@ -50,7 +49,7 @@ export async function* watch({ servers, life, timeoutMs, token }: Watching, { ke
   const [topics, ends] = [prefix ? ["PREFIX", prefix] : ["KEY", ...keys], signal ? [life, signal] : [life]];
   let [cursor, failures, givesUpAt, server] = [from, 0, 0, undefined as Server | undefined];
   for (;;) {
-    server = choose(servers, server, failures);
+    server = choose(servers, server);
     try {
       for await (const words of eventsOf(server.endpoint, ["WP.WATCH", token(), ...(cursor ? ["FROM", cursor] : []), ...topics], ends)) {
         const [what, name = "", kind, covering = ""] = words.map(String);
@@ -70,9 +69,10 @@ export async function* watch({ servers, life, timeoutMs, token }: Watching, { ke
   }
 }
 
-function choose({ home, abroad }: Servers, last: Server | undefined, failures: number): Server {
+/** A watch that went abroad would stay there, and no longer tell what the client's reads show. */
+function choose({ home }: Servers, last: Server | undefined): Server {
   const prefer = (servers: readonly Server[], fits: (server: Server) => boolean) => (servers.some(fits) ? servers.filter(fits) : servers);
-  const others = prefer(failures < TRIES_AT_HOME ? home : [...home, ...abroad], (server) => server !== last);
+  const others = prefer(home, (server) => server !== last);
   const sound = prefer(others, (server) => !server.health.failure);
   return sound[last ? Math.floor(Math.random() * sound.length) : 0]!;
 }

@@ -23,6 +23,7 @@ var (
 	errOldCursor = fmt.Errorf("%w the cursor is over 60 s old; watch again without FROM, and read the keys again", ErrReset)
 	errDisaster  = fmt.Errorf("%w writes may have been destroyed since the cursor; watch again without FROM, and read the keys again", ErrReset)
 	errMoved     = fmt.Errorf("%w the scope of these keys has changed; watch again without FROM, and read the keys again", ErrReset)
+	errOtherKeys = fmt.Errorf("%w the cursor is of another region, which has its own keys of these names; watch again without FROM, and read the keys again", ErrReset)
 	errNotBegun  = fmt.Errorf("%w the watch could not begin: a group of these keys is out of reach, or the token's past has not arrived", gateway.ErrTryAgain)
 	errStalled   = fmt.Errorf("%w this node has lost touch with a group of these keys; resume from the last cursor on another", gateway.ErrTryAgain)
 	errTooMany   = fmt.Errorf("%w this node follows too many keys and prefixes", gateway.ErrBusy)
@@ -163,22 +164,30 @@ func (f *Feed) admit(w *Watch) error {
 		return errDisaster
 	case err == nil && from.view.Cut.Max() < f.env.Now-ResumeWithin:
 		return errOldCursor
+	case err == nil && from.view.Visited != 1<<f.home && slices.ContainsFunc(w.Topics, f.hasKeysOfItsOwn):
+		return errOtherKeys
 	default:
 		return err
 	}
 }
 
+func meets(t wire.Topic, scope *topology.Scope) bool {
+	return strings.HasPrefix(t.Name, scope.Prefix) || t.Prefix && strings.HasPrefix(scope.Prefix, t.Name)
+}
+
+// hasKeysOfItsOwn reports whether each region has, of those in a topic.
+func (f *Feed) hasKeysOfItsOwn(t wire.Topic) bool {
+	return slices.ContainsFunc(f.env.Scopes.Current().List, func(scope topology.Scope) bool { return scope.Each && meets(t, &scope) })
+}
+
 // streamOf refuses a topic unless the region holds all its keys.
 func (f *Feed) streamOf(t wire.Topic) (streamName, error) {
 	table := f.env.Scopes.Current()
-	meets := func(scope *topology.Scope) bool {
-		return strings.HasPrefix(t.Name, scope.Prefix) || t.Prefix && strings.HasPrefix(scope.Prefix, t.Name)
-	}
-	if table.Fenced && meets(&table.Change) {
+	if table.Fenced && meets(t, &table.Change) {
 		return streamName{}, fmt.Errorf("%w the scope of keys that begin with %q is being changed", gateway.ErrTryAgain, table.Change.Prefix)
 	}
 	for i := range table.List {
-		if scope := &table.List[i]; meets(scope) && !scope.Regions.Has(f.home) {
+		if scope := &table.List[i]; meets(t, scope) && !scope.Regions.Has(f.home) {
 			return streamName{}, fmt.Errorf("ERR keys that begin with %q are kept in %s, and can be watched only there", scope.Prefix, f.env.Map.Names(scope.Regions))
 		}
 	}

@@ -67,6 +67,10 @@ Its watchers read a key once after each event, in any region, with that token al
 
 The suite `feed` of `mutants` has 22 deliberate flaws. Four that 500 random schedules let through got stories or more schedules. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
 
+## A watch keeps to its region
+
+The clients first took a watch abroad after three failures, as they do a call. But the next call comes home, and the watch stayed. It then missed every change of keys that each region has for itself, and a cut would have hidden the home's changes while progress went on. A watch now ends with an error instead. A client whose nearest region was down when it learnt its map still watches where it then found one.
+
 ## Figures
 
 The main job ran at 200,000 operations a second on nine nodes, with 12 quiet cores. These are the nodes' CPU-seconds in 9 s, in three turns each.

@@ -21,7 +21,6 @@ from .session import Session
 
 _SILENCE, _BEGIN = 2.0, 4.0  # a server sends progress every second, and has three to begin
 _PAUSE = 0.1  # the longest before a watch moves, so that thousands do not arrive at once
-_TRIES_AT_HOME = 3
 _MOST_TOKENS = 64  # in the session of a loop that makes no calls, which would shorten it
 _READ_BYTES = 64 << 10
 
@@ -154,8 +153,9 @@ class Watch:
         return reply
 
     def _choose(self) -> Server:
+        """A watch that went abroad would stay there, and no longer tell what the client's reads show."""
         servers = self._region.servers
-        known = servers.home + (servers.abroad if self._failures >= _TRIES_AT_HOME else [])
+        known = servers.home if servers.mapped else [servers.first]
         others = [server for server in known if server is not self._server] or known
         sound = [server for server in others if not server.health.failure] or others
         return random.choice(sound) if self._server else sound[0]
