@@ -65,7 +65,7 @@ Its watchers read a key once after each event, in any region, with that token al
 - **A log outlived its era.** A watch that began just after a loss was replayed tokens from just before it, which get `LOST`. Changes now carry their era.
 - **A mark alone can change a key.** A key that is read only for its mark was passed over if the replica's own store agreed with the read, so that `MSET` would not begin with a `del`. But a mark spoils a fill, even if its write never commits. This took about 12,000 schedules.
 
-The suite `feed` of `mutants` has 22 deliberate flaws. Four that 500 random schedules let through got stories or more schedules. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
+The suite `feed` of `mutants` has 22 deliberate flaws. Six that random schedules missed, or seldom met, have stories or needed more schedules. All were caught but `anyErasEvents`, whose run met another failure first. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
 
 ## A watch keeps to its region
 
@@ -100,7 +100,9 @@ Events for each CPU-second, to 1,000 listeners on one node, in one run each. Val
 | 500 | 740,000 | 553,000 | 673,000 |
 | about 1,500, where the listeners' one core was the limit | 3.2 million | 2.3 million | 2.2 million |
 
-At the lower rates both spend nearly all of it on one write to each socket.
+At the lower rates both probably spend nearly all of it on one write to each socket.
+
+In one run, 2,000 Go watchers of a prefix lost their node to a kill, with three nodes on two cores. Each heard all 200 changes, with no reset. The longest gap between events was 0.8 s, and the slowest write took 0.34 s.
 
 ## What can stand on it
 
