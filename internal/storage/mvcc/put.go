@@ -19,7 +19,7 @@ type slot struct {
 // put joins r, whose history is h, with the key's settled record.
 func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
 	if s.Tap != nil {
-		s.tapRecord(hash, key, r, h)
+		s.tapRecord(hash, key, r)
 	}
 	var at slot
 	at.had = s.settled.Seek(&at.place, hash, key, &at.old)
@@ -76,6 +76,7 @@ func (s *Store) Lacks(key []byte, r *Record) bool { return s.lacks(key, r, histo
 // LacksEntry is Lacks for an entry.
 func (s *Store) LacksEntry(e *Entry) bool { return s.lacks(e.Key, &e.Record, e.history()) }
 
+// lacks uses up h, which is the history of r.
 func (s *Store) lacks(key []byte, r *Record, h *history) bool {
 	hash := keyspace.Hash(key)
 	old, had := s.settled.Get(hash, key)

@@ -44,14 +44,14 @@ func tapEntry(tap Tap, e *Entry) {
 }
 
 // tapRecord leaves out the records of a copy that add nothing, as most do.
-func (s *Store) tapRecord(hash uint64, key []byte, r *Record, h *history) {
+func (s *Store) tapRecord(hash uint64, key []byte, r *Record) {
 	if !s.Tap.Wants(key) {
 		return
 	}
 	old, _ := s.settled.Get(hash, key)
 	if r.Flags&^old.Flags == Dead && r.Version == old.Version && r.Expires == old.Expires && r.Expires != 0 && r.Expires < s.Limits.Expired {
 		s.Tap.Expired(key)
-	} else if s.lacks(key, r, h) {
+	} else if s.Lacks(key, r) {
 		s.Tap.Settled(key)
 	}
 }
