@@ -3,7 +3,7 @@
 // A tombstone must outlive every late copy of the writes that it beats: a minute,
 // or as long as a replica is away. It is seldom asked for meanwhile. So tombstones
 // are written in sorted runs, which are merged in tiers as in an LSM tree, and
-// memory holds 16 bytes for each page. A key may be in several runs at once.
+// memory holds 144 bytes for each page. A key may be in several runs at once.
 // Package spill keeps the oldest part of its index in the same way.
 //
 // Nothing here is safe for concurrent use, and the same calls always give the
@@ -108,11 +108,8 @@ func (a *Archive) Find(hash uint64, key []byte, matters func(*Bounds) bool, visi
 		if !matters(&r.Bounds) {
 			continue
 		}
-		for _, p := range r.from(at) {
-			if p.first > at {
-				break
-			}
-			p.find(a.space, &a.directory, at, key, visit)
+		for pages := r.from(at); len(pages) > 0 && pages[0].first <= at; pages = pages[1:] {
+			pages[0].find(a.space, &a.directory, at, key, visit)
 		}
 	}
 }

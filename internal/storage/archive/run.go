@@ -62,6 +62,35 @@ type page struct {
 	where scratch.Page
 	// The directory ends at recordsAt, and the records at size.
 	recordsAt, size uint16
+	// filter spares about 19 of 20 absent keys the reading. Tombstones that come by a copy are in no order
+	// of time, so the Bounds of every run would matter to each.
+	filter filter
+}
+
+// filter is a Bloom filter of positions. It takes a sixty-fourth of its page.
+type filter [scratch.PageBytes / 64 / 8]uint64
+
+// bits returns those that stand for a position.
+func (f *filter) bits(at position) (bits [3]uint) {
+	for i := range bits {
+		bits[i] = uint(at>>(10*i)) % uint(64*len(f))
+	}
+	return bits
+}
+
+func (f *filter) add(at position) {
+	for _, bit := range f.bits(at) {
+		f[bit/64] |= 1 << (bit % 64)
+	}
+}
+
+func (f *filter) mayHave(at position) bool {
+	for _, bit := range f.bits(at) {
+		if f[bit/64]&(1<<(bit%64)) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // A slot of the directory has a record's fingerprint and where it ends, in two bytes each.
@@ -82,7 +111,9 @@ func (r *run) add(space *scratch.Space, items []Item) error {
 	for len(items) > 0 {
 		n := fitInPage(items)
 		data := buffer[:n*slotBytes]
+		var has filter
 		for i := range n {
+			has.add(items[i].at)
 			data = table.Append(data, items[i].Key, &items[i].Record)
 			binary.LittleEndian.PutUint16(data[i*slotBytes:], items[i].at.fingerprint())
 			binary.LittleEndian.PutUint16(data[i*slotBytes+2:], uint16(len(data)))
@@ -91,7 +122,7 @@ func (r *run) add(space *scratch.Space, items []Item) error {
 		if err != nil {
 			return err
 		}
-		r.pages = append(r.pages, page{items[0].at, where, uint16(n * slotBytes), uint16(len(data))})
+		r.pages = append(r.pages, page{items[0].at, where, uint16(n * slotBytes), uint16(len(data)), has})
 		items = items[n:]
 	}
 	return nil
@@ -118,7 +149,10 @@ func (r *run) free(space *scratch.Space) {
 
 // find visits the records of a key, which has that position. It reads the page's
 // directory into buffer, and then only the records with the key's fingerprint.
-func (p page) find(space *scratch.Space, buffer *[]byte, at position, key []byte, visit func(table.Record)) {
+func (p *page) find(space *scratch.Space, buffer *[]byte, at position, key []byte, visit func(table.Record)) {
+	if !p.filter.mayHave(at) {
+		return
+	}
 	*buffer = slices.Grow((*buffer)[:0], int(p.recordsAt))[:p.recordsAt]
 	space.Read(p.where, *buffer)
 	from := p.recordsAt
@@ -138,7 +172,7 @@ func (p page) find(space *scratch.Space, buffer *[]byte, at position, key []byte
 }
 
 // each reads the page, and visits its records.
-func (p page) each(space *scratch.Space, visit func(key []byte, r table.Record)) {
+func (p *page) each(space *scratch.Space, visit func(key []byte, r table.Record)) {
 	data := make([]byte, p.size)
 	space.Read(p.where, data)
 	for key, r := range table.Records(data[p.recordsAt:]) {

@@ -46,4 +46,4 @@ The 15 were peers taking over from the starved machine's streams. The second cha
 
 ## What is left
 
-While a peer takes over from a late stream, both send for a second. A stream cannot be told from a dead one until it delivers, and one that stands by needs a round trip to resume.
+While a peer takes over from a late stream, both send for about a second. A stream cannot be told from a dead one until it delivers, and one that stands by needs a round trip to resume.

@@ -25,7 +25,7 @@ None of the rejected ones was built.
 
 ## How it works
 
-Tombstones stay in the table up to 1% of the limit, so a large node in good health never touches the disk. Beyond that, the shard with the most writes a run. Memory keeps 16 bytes for each page of 8 KiB.
+Tombstones stay in the table up to 1% of the limit, so a large node in good health never touches the disk. Beyond that, the shard with the most writes a run. Memory keeps 16 bytes for each page of 8 KiB, and since [a later change](../../bugs/storage/time-limits-that-stay-open.md#a-million-keys-that-expired-behind-a-cut) a filter of 128.
 
 A read needs no lookup, since an absent key and a tombstone are the same miss. Each run records its highest version and stamp, so a prompt write needs none either. Only a late write, a fill whose miss is older than the run, and `WP.LOAD` read the disk: a page's directory, and then only the record that matches ([why](journal-on-disk.md#a-slow-replay-after-a-cut)).
 
