@@ -75,7 +75,7 @@ func (o *entryOwner) SpellOut(c *usual.Call) {
 	g.bind(op)
 	g.round++
 	op.short, op.started, op.spelled, op.round, op.open, op.Withheld = false, true, true, g.round, 0, 0
-	g.spelled[c.Number()] = op.partID(0)
+	g.spelled[c.Number()], op.partPerKey = op.partID(0), true
 
 	req, tokenCut := &op.request, op.Token.Cut
 	g.describeRead(op, op.Keys)

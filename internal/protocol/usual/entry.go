@@ -2,6 +2,7 @@ package usual
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -194,7 +195,7 @@ func (e *Entry) show(c *Call, key int, m *wire.Reply) {
 	e.gateway.Show(c, key, m)
 	switch agree := c.Manner&Fresh == 0 || c.stillAgrees(m); {
 	case c.Open != 0:
-	case !agree:
+	case !agree, c.Manner&Snapshot != 0 && !c.view.cut.Covers(&c.Past) && c.AsksAShardTwice():
 		e.spellOut(c)
 	default:
 		foldKeys(c.Token, c.Keys)
@@ -202,6 +203,21 @@ func (e *Entry) show(c *Call, key int, m *wire.Reply) {
 		e.leave(c)
 		e.gateway.End(c)
 	}
+}
+
+// AsksAShardTwice reports whether two of its keys are of one shard.
+//
+// Their answers may differ about an entry that was stamped late, so that its From is within the view and its
+// Safe is not: a replica shows that once it has it. Nothing in the view depends on such an entry. But the same key, or
+// another of the same decision, must show it too. An answer that shows one has a Past beyond the view.
+func (c *Call) AsksAShardTwice() bool {
+	places := c.Places[:len(c.Keys)]
+	for i, at := range places {
+		if slices.ContainsFunc(places[:i], func(other Place) bool { return other.Shard == at.Shard }) {
+			return true
+		}
+	}
+	return false
 }
 
 // stillAgrees takes an answer to a Fresh call, and reports whether those so far are of one snapshot. They are
