@@ -11,7 +11,7 @@ const (
 var feedMutants = []mutant{
 	{"plainUntapped", tap, "s.Tap.Entry(key, due, false)", ""},
 	{"entriesUntapped", "storage/mvcc/store.go", "tapEntry(s.Tap, e)", ""},
-	{"copiesUntapped", tap, "} else if s.lacks(key, r, h) {", "} else if false {"},
+	{"copiesUntapped", tap, "} else if s.Lacks(key, r) {", "} else if false {"},
 	{"depsNotAwaited", tap, "r.Deps(&due.View)", ""},
 	{"noRecount", feedSource, "store.Recount(newcomers{s})", ""},
 	{"marksNotPolled", feedSource, "if marked {", "if marked && false {"},
