@@ -68,6 +68,23 @@ Now a backlog's turn calls for them once other work has kept it waiting for 4 ms
 
 Its effect on the long backlogs above was not measured.
 
+## On quiet cores
+
+On five busy cores the machine is simply full: a thread that holds a node's lock is often off its processor for 10 to 25 ms. On twelve quiet ones, `TestLongBacklogs` still failed three of six runs of 1ffc78c8 and 4a32ac60, with 2 to 14 late reads, all in the healing of 192 MB. Traces of that healing, and profiles of each hold of the lock over 8 ms, showed these:
+
+| cause | how long | what was done |
+| --- | --- | --- |
+| Thinning the logs during the cut looked up thousands of cold keys in a tick. | 15 to 21 ms | It fetches them together, and begins only when logs near what they may borrow. |
+| Emptying the scratch file | 16 ms for 60 MB | Another goroutine closes the old file. |
+| While the backlog settled, each tick took about as long as a heartbeat. A link's reader ticked, let go of the lock and took it straight back. | no client ran for 45 to 73 ms | A waiter goes first after 5 ms. Twelve replicas settle no more in a tick than four. |
+| The first touch of new memory, as logs and the index of unsettled entries grow | 13 to 22 ms | Nothing. |
+| Hundreds of lanes are ready to be read at once, ahead of a client. | 50 to 88 ms | Nothing yet. |
+| A collection | 60 to 120 ms, with one of two threads | Nothing. |
+
+**A crowd on a wiped node** is one thread's work: 40,000 reads in 100 ms. Each was first tried at a replica that was still copying, and then parsed again. And the node took more threads only after a window of load. Both are mended for a node that is copying most of its shards. In twelve runs each, in turn, the last answer came after 102 to 166 ms before, and 72 to 132 ms after. The test passed in none and in seven.
+
+**A cut of 10 s under load** was run once, on nine modelled machines that shared five cores and were 5% idle. Of 1.8 million calls, three were refused, all in sessions that had not moved: one as the cut began and two in the healing. No booking was aborted. The last replica caught up within about 3 s.
+
 ## Where the link forbids 1 s
 
 A backlog of B bytes takes at least 1.17 B / C + 112 ms over a path of 225 ms and C bytes a second. The factor is [our framing](../../decisions/repair/pacing-a-trunk.md) of 300 B values. Finding that the cut has ended adds a round trip. The tests give each of three pairs of hosts its own link.
