@@ -31,8 +31,39 @@ Also, the dead machine's Go clients moved onto starved nodes, and stayed.
 
 - A copy goes only to a replica that answers pings in half of the wait so far, or in 12 ms. A refused request is not passed on to one that is 500 ms behind. This replaced the nodes' budget for hedges, which counted copies and knew nothing of where they went.
 - A waiting read keeps what it lacked, and is looked at again when the watermark covers that, or after 22 ms.
-- A write's deadline follows the pings of the second quickest replica.
+- A write's deadline follows the pings of the second quickest replica. So does a read's, on a node that is short of CPU, up to 1 s. Each retry of a snapshot has a later view, so with reports over 88 ms late none was ever answered. That time counts as queueing, and the wait that a reply tells of stops at 88 ms.
+- Nodes dial one that is not running every 400 ms, unless it is a partner. Ten dials a second had taken 5% of the struck region's nodes' time, and added about a fifth to its packets.
 - A replica that holds all its requests says nothing, and was taken for one that stutters. New calls then went to the starved one first. It now gets a ping at once, and is not avoided if it answers that promptly. Among replicas that are all avoided, the one with the quickest pings is asked.
+
+## Results
+
+`bench/trouble.sh WAYPOINT DIR kill` runs five machines of one core at 120,000 operations a second. One loses 70% of its time, and another is killed. These are two turns each, while other work shared the computer. *Before* is 1ffc78c8, and *after* also has the Go client that leaves a starved machine.
+
+| | before | after |
+| --- | --- | --- |
+| bookings aborted | 1,062; 1,299 | 0; 0 |
+| bystanders' p99, ms | 9,306; 9,044 | 1,319; 786 |
+| the same before the kill | 627; 655 | 578; 561 |
+| hedges between nodes | 60,000; 46,000 | 4,600; 5,600 |
+| the longest replication lag | 1.5 s; 4.9 s | 0.2 s; 0.1 s |
+| bookings turned away | 23%; 31% | 16%; 12% |
+
+So the aim of 1.5 times the p99 was met in one turn of two. In single runs, the rule for copies alone took aborts from 1,734 to 0, but later runs with it aborted 1, 26 and 204. The wait for late reports ended those. A dev cluster whose starved nodes shared a core with 40 busy loops had 2.9 times its control's p99, against 222 to 250 at a58caa59.
+
+On sixty machines, 72e68604 aborted nothing in one run with a kill.
+
+The script's other cases ran once each, from 170,000 a second:
+
+| case | result |
+| --- | --- |
+| `jump`, to 425,000 | 307,000 were done, none was aborted, and 34% of bookings were turned away. |
+| `half` | None was aborted. The p99 was back at its old level 2 s after the cores were. |
+
+## What is left
+
+- A starved machine does not put replication ahead of its own clients' calls. Its gate and its clients' leaving are all that make room.
+- A node with processors to spare still refuses a read at 100 ms, however late the reports are.
+- A node cannot tell that a read's caller has given up. It stops within about a second in any case.
 
 ## Wrong guesses
 
@@ -45,5 +76,5 @@ Also, the dead machine's Go clients moved onto starved nodes, and stayed.
 | option | why not |
 | --- | --- |
 | A deadline in each request, so that a late replica drops it | The request has by then cost its packets, its relay and its decoding. The sender can know sooner. |
-| Letting a read wait longer than 100 ms for a late peer | That is the third promise. |
+| Letting every node's reads wait longer than 100 ms for a late peer | That is the third promise. Only a node that is short of CPU may answer late. |
 | The starved replica closes time ahead of the clock | The watermark also stops at the healthy replica's own writes that are not yet confirmed. |

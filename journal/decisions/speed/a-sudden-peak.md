@@ -81,5 +81,6 @@ On sixty real machines, in single runs, commit 48c3a4a9 did 3.48 of 3.5 million 
 - No step in load has been measured with 18 copies of a write.
 - A session that begins with a write without an ID does not wait in the lobby, since its version depends on when it came. Only the gate turns it away.
 - On a connection whose replies keep their order, later calls wait behind a first call in the lobby.
+- Nodes no longer have the budget. [A ping](../../bugs/recovery/a-kill-at-the-peak.md#the-fix) tells them whether a copy would help.
 - The Node.js and Python clients have no budget, and no gate of their own.
 - A replica still serves a request that its gateway has given up, since requests carry no deadline.
