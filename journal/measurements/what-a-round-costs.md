@@ -4,7 +4,7 @@
 - State: open
 - Test: `TestKeptBatchesOutlastTheNodesBuffers`, `TestAnEchoTimesAPeerBetweenPings`, `TestSparedLooksDelayAStallByLittle`
 
-On sixty machines at 1ffc78c8, nodes took 20.9 µs an operation, against the bare cluster's 8.5. About half of that was the way from a log to its 17 copies, or paid in each round whatever the load. **The changes here take 1 to 5% off a node, and the target of 1.3 times the bare cluster's is still missed.** No part that is left has over 4%, but for settling.
+On sixty machines at 1ffc78c8, nodes took 20.9 µs an operation, against the bare cluster's 8.5. About half of that was the way from a log to its 17 copies, or paid in each round whatever the load. **The changes here take 6 to 9% off a node of six regions, and 2% off one that has few copies, and the target of 1.3 times the bare cluster's is still missed.** No part that is left has over 4%, but for settling.
 
 ## Method
 
@@ -54,7 +54,15 @@ With no fetch it was 155. So about 24 prefetches can be under way, and later one
 | An avoided replica is timed by an echo, between pings. | Not timed. Pings were 2.8% on sixty machines, and one machine avoids no replica. |
 | A relay asks the system less often about a connection that is idle, or keeps bringing records. A one-way stall is noticed up to 24 ms later. | Not timed. The looks were 9% of the relay on sixty machines. |
 
-All but the echo were then taken out of a later main, and run against it. With six regions the nodes took 4.6, 3.6, 5.0 and 5.2% less with them. With 36 nodes and few copies they took 1.7, 0.5 and 1.4% less, and in two runs beside a heavy load on the same cores 0.9 and 3.6% more. None of this has been timed by itself on sixty machines.
+All but the echo were then taken out of a later main, and run against it. These are the changes in a node's CPU with them, in each run:
+
+| shape | a quiet machine | a shared one |
+| --- | --- | --- |
+| six regions of three | -8.0, -6.2, -8.6% | -4.6, -3.6, -5.0, -5.2% |
+| one region of 36 | | -1.7, -0.5, -1.4%; beside a heavy load on its cores, +0.9 and +3.6% |
+| one region of 102, with ten relays | -1.1, -2.2, -2.0, -1.9% | |
+
+The last was offered 600,000 operations a second, and did 496,000 to 555,000. Loading the peers' state gave only +0.2 and -1.5% there by itself. A node of the main job has both the copies of the first shape and the peers of the last. None of this has been timed by itself on sixty machines.
 
 ## After six minutes
 
@@ -75,7 +83,7 @@ Carts live for five minutes, so shorter runs free nothing. In the seventh minute
 
 ## Not built
 
-- **One message for a replica set, in place of one for each shard.** Two clusters of four regions ran side by side, with one shard and with four. A node took 69, 77 and 94 ms a second with one, against 78, 86 and 102. But by their profiles, encoding and decoding are about a seventh of that difference. The rest is each replica's own state, cold in its reads, reports and ticks, which one message would not spare. Fewer shards would, at the price of a cluster's room to grow.
+- **One message for a replica set, in place of one for each shard.** Two clusters of four regions ran side by side, with one shard and with four. A node took 69, 77 and 94 ms a second with one, against 78, 86 and 102. With six regions on a quiet machine it was 99, 97 and 98, against 106 each time. But by their profiles, encoding and decoding are about a seventh of that difference. The rest is each replica's own state, cold in its reads, reports and ticks, which one message would not spare. Fewer shards would, at the price of a cluster's room to grow.
 - **Direct writes of the journal.** Writing to the page cache, syncing and dropping it take 4.4% of a node on sixty machines, of which about 3.5 would go. A stalled disk must not stall the node, so the tail would have to be several files that grow. Blocks must be whole, so the last would be written twice. That is new ground for every proof that a journal is whole, for about 1% of a machine.
 - **New keys in settling's first pass.** The second pass is 1.6% of a node, and its second search 0.2%.
 
