@@ -750,3 +750,26 @@ An independent model read every change to an existing test, to the oracle and to
 | `test/upgrade` checks its nodes side by side | As strict. Each node gets the same checks, and the first still decides before the others read. |
 
 That reading goes up to 024c417e. One change to an existing test was its own: `TestAWriteBehindAMarkFailsOnlyInAnotherRegion` keeps its assertions, and also demands a pin. No other model has read that.
+
+## A check of the changes since 1ffc78c8
+
+An independent model read every change to an existing test, to the simulator and to `test/witness`. Those that are not below only add cases, or follow a rename or a new text of an error. No existing limit, load or seed of `test/faults` changed.
+
+| change | verdict |
+| --- | --- |
+| The stories of damaged tokens and forged cookies asked less of Node.js and Python (d34f3f3a) | **Weaker, and restored,** with [the checksum](../clients/an-opaque-token.md#the-checksum-stays). They also have damaged `w-` parts now. |
+| Two expected failures of late decisions became tests with deadlines | The new tests are right. But copies without a deadline still have both known issues, so **the old ones are back** beside them. |
+| `TestAFarPipelineThatWasGivenUpUndoesNoLaterWrite` took unlike commands | Needed, since like ones no longer wait. It now runs its first pipeline too. |
+| `TestACrowdIsNotMovedOntoAServerWithAQueue` is gone (49737b29) | **The rule was reversed on purpose.** That story, with its 5% limit, now demands the opposite. The crowd must stay only with a server that is an eighth slower, and may lend out 10% of its calls there. |
+| `TestHedgesBeyondTheBudgetWaitLongerOnABusyNode` is gone | So is the node's budget. Its successor fixes exact times too. It has no case of a group that is down. |
+| The script of a lock that arrives ahead of its data is gone | Fixed. The simulator's locks cover it, and on real processes the batons of `test/witness`. |
+| A write whose TTL ends during retries, in Go and Node.js | As strict: the same words with `LATE`, in place of a delete. |
+| Copies of a write are compared without their deadlines | Right, since those must differ. The ID and token are still compared. |
+| The story of a fallback gives its token a label | **It follows a narrower feature:** Node.js and Python no longer fall back with an earlier client's token. The changelog says so. |
+| The simulator gives up emptied groups in runs with a value in each region | The allowance that scopes had, for the same reason. It now reaches a third of the runs with decisions, where those are reckless. |
+| The simulator's last resend of an append has no deadline | Right: it must be answered from its receipt. |
+| `test/witness` retries `TIMEOUT` for plain decisions, and sets no time limit on a read after a baton | Both concern only its new calls. Ordinary additions fell from 45 to 38% of the shoppers' steps. |
+| The control tests' whole time rose from 10 to 20 virtual minutes | Looser for a wait that has no limit of its own. One new story sleeps for 12. |
+| `django_incr.py` | Stricter: it runs django-redis itself. |
+| The random commands on one key leave out `RENAME`, `RENAMENX` and `HOLDALL` | They are new, and take several keys. |
+
