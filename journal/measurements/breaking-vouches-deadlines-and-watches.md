@@ -32,6 +32,7 @@ The last is no rare window: it showed within 90 s, each time beside a fault. A p
 | Watchers of 1,800 keys and of their prefix keep copies. They read only with an event's token, in any region, and resume on any node. The keys take sets, deletes, TTLs, fills, atomic writes and decisions on two keys. | 61: kills of nodes and regions, wipes, cuts, drains, moves of the home | 157,000 events. At 18 pauses of the writers, every copy was right. Watchers that dropped the token had 1,205 wrong copies in one such round. |
 | A recorder with a causal checker of its own: 7 runs and 680,000 calls. In five, most copies had deadlines of 20 ms to 2 s. | All of the above, with skew, one-way cuts, scopes, a region that is added and retired, and an upgrade from a58caa59 under load with its tokens | The order above, and nothing else. In one run a node was stopped from outside, which failed the checks that need every node. |
 | The Node.js and Python clients of a58caa59, with their own suites and the stories of 1ffc78c8 | their own | All passed, but for one test that reads a page which has moved. |
+| `waypoint bench --verify` of a58caa59, and of today, with their Go clients | 12 and 14 kills, wipes, pauses and cuts | Both passed. |
 | Bad deadlines, parts, cursors and lists of keys; half grants on a decision's further keys | none | Each was refused at once, or was harmless. |
 | A paced bulk load's last set, against a later one from another connection | none | The later one stayed, 33 times of 33. It does not if the load is still in its sender's socket. |
 
@@ -40,4 +41,4 @@ The last is no rare window: it showed within 90 s, each time beside a fault. A p
 - A real loss of power. A killed process keeps its page cache, so only the simulator has checked vouches against that.
 - A link that is slow and not cut, and the relay.
 - Watches beside eviction, and the clients' own watches under faults.
-- The Go client of a58caa59, and Go's deadlines under real faults. Nor were clients seen to leave a starved machine.
+- Go's decisions that are given up under real faults, and clients that leave a starved machine.
