@@ -38,6 +38,10 @@ A node that is only busy stalls too. If a hot shard is the cause, moving it woul
 
 Each node keeps its own times, so a new leader loses nothing, and a restart on a mended machine ends the rest at once.
 
+## On real processes
+
+In one run, one of six nodes was frozen for 50 ms in every 100, beside checked bookings. Its six replicas moved after about 80 s, status named it, and no booking was aborted or wrong. All went to the only other node of its zone, which then had twice its share. This has not run on many machines.
+
 ## What is left
 
 It takes three minutes by default, so it does nothing for a benchmark of one. Nothing moves replicas off a slow disk or network.
