@@ -39,7 +39,7 @@ var mutants = []mutant{
 
 	{"ignoreToken", batch, "!d.Replica.Reflects(&d.reflected)", "false"},
 	{"noDeps", turn, logsAll, "d.Replica.Log(b.Results[i].Key, b.Results[i].Record, stamp.Vector{})"},
-	{"tokenWithoutResult", answers, "= found.Past, found.Now", "= c.past, found.Now"},
+	{"tokenWithoutResult", answers, "reply.Past, reply.Now = past, now", "reply.Past, reply.Now = c.past, now"},
 
 	{"timeGoesBack", batch, "max(b.Time, d.Replica.Clock())", "d.Env.Now"},
 	{"pastGoesBack", turn, "!d.Replica.Reflects(&past) ||", ""},
