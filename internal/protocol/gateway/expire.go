@@ -100,6 +100,9 @@ func (c *expire) found(g *Gateway) {
 		c.decideInstead(g)
 	case found.retained && c.retiming == nil:
 		c.aim(g) // the value may be elsewhere, and must be deleted there
+	case !found.Found && c.retiming != nil && found.retimed == c.retiming.id: // an earlier copy has ended the value
+		*found = c.retiming.target
+		c.answer(g)
 	case !found.Found, c.retiming == nil && found.Expires == 0 && c.TTL == 0 && c.Deadline == 0:
 		c.answer(g)
 	case c.retiming == nil:

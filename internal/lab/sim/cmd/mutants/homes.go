@@ -22,6 +22,7 @@ var homeMutants = []mutant{
 	{"noAnnouncement", "protocol/gateway/faranswers.go", "op.Plain || op.far.homed && !op.is(ticketed)", "op.Kind == Decide && op.Plain"},
 	{"missFreeKeys", homedCalls, "if !g.isHomedAbroad(key) || blind", "if g.isHomedAbroad(key) && blind"},
 	{"missKeysJustHomed", homedCalls, "|| blind &&", "|| false && blind &&"},
+	{"missOwnExpiry", "protocol/gateway/expire.go", "found.retimed == c.retiming.id:", "false:"},
 	{"countByPeek", homedCalls, "return op.Kind == Del && op.Plain &&", "return false && op.Plain &&"},
 	{"countWithoutDeleting", deletes, "if found && !top.Less(version) {", "if false {"},
 }
