@@ -23,7 +23,7 @@ var readMutants = []mutant{
 	{"localPastDropped", "protocol/usual/reader.go", "t.Saw(past, now)", ""},
 	{"spelledAtNewView", spellOut, "req.Cut, req.Now = c.View()", "g.pickView(&op.Token, req)"},
 	{"spelledWithoutPast", spellOut, "= c.Past, c.Now, false", "= op.past, c.Now, false"},
-	{"lateAnswerDropped", spellOut, "g.spelled[c.Number()] = op.partID(0)", ""},
+	{"lateAnswerDropped", spellOut, "g.spelled[c.Number()], op.partPerKey = op.partID(0), true", "op.partPerKey = true"},
 	{"joinsAfterLeaving", "protocol/usual/lane.go", "if l.crowds = l.crowds[:0]; len", "if len"},
 	{"noWindow", "protocol/usual/lane.go", " && l.sent-l.answered < window }", " }"},
 	{"crowdOfFirstView", crowd, "crowd.view.cut.Merge(&floor)", ""},
