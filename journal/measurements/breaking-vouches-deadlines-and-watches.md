@@ -33,6 +33,7 @@ The last is no rare window: it showed within 90 s, each time beside a fault. A p
 | A recorder with a causal checker of its own: 7 runs and 680,000 calls. In five, most copies had deadlines of 20 ms to 2 s. | All of the above, with skew, one-way cuts, scopes, a region that is added and retired, and an upgrade from a58caa59 under load with its tokens | The order above, and nothing else. In one run a node was stopped from outside, which failed the checks that need every node. |
 | The Node.js and Python clients of a58caa59, with their own suites and the stories of 1ffc78c8 | their own | All passed, but for one test that reads a page which has moved. |
 | `waypoint bench --verify` of a58caa59, and of today, with their Go clients | 12 and 14 kills, wipes, pauses and cuts | Both passed. |
+| `test/witness/one-machine.sh` at 598c38ab, with 240,000 calls | its own 11 | No loss or wrong answer. **It failed for one read of 104 ms** among 118,000, with nine nodes and the load on three cores. |
 | Bad deadlines, parts, cursors and lists of keys; half grants on a decision's further keys | none | Each was refused at once, or was harmless. |
 | A paced bulk load's last set, against a later one from another connection | none | The later one stayed, 33 times of 33. It does not if the load is still in its sender's socket. |
 
