@@ -769,7 +769,9 @@ An independent model read every change to an existing test, to the simulator and
 | The simulator gives up emptied groups in runs with a value in each region | The allowance that scopes had, for the same reason. It now reaches a third of the runs with decisions, where those are reckless. |
 | The simulator's last resend of an append has no deadline | Right: it must be answered from its receipt. |
 | `test/witness` retries `TIMEOUT` for plain decisions, and sets no time limit on a read after a baton | Both concern only its new calls. Ordinary additions fell from 45 to 38% of the shoppers' steps. |
-| The control tests' whole time rose from 10 to 20 virtual minutes | Looser for a wait that has no limit of its own. One new story sleeps for 12. |
+| The control tests' whole time rose from 10 to 20 virtual minutes | Looser only for a wait that has no limit of its own, since `settle` and `eventually` keep theirs. One new story sleeps for 12. |
 | `django_incr.py` | Stricter: it runs django-redis itself. |
 | The random commands on one key leave out `RENAME`, `RENAMENX` and `HOLDALL` | They are new, and take several keys. |
+| A read that waits for a late peer's reports tells of at most 88 ms (0ad03db5, 472b58c7) | **No rule changed, but one was blinded.** The simulator fails a busy node's read whose `TokenWait` is over 100 ms. Seeds 133 and 152 failed so, and the fix capped what is reported, not the wait. That is a wait for consistency, so the manual now names it as an exception to the limit. The rule on the whole call still holds, with its 300 ms for queues, and so does the one for a node with processors to spare. Nothing in random schedules checks that the peer was really late. |
 
+That reading goes up to 5dddf2f1. Its own changes to tests restore or add cases, and no other model has read them.
