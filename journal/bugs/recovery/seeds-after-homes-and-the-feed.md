@@ -4,17 +4,20 @@
 - State: fixed in part; open: needless refusals
 - Test: `TestATapChangesNoRecord`, `TestHomesLetAPlainChangeOfTTLFindTheValueThatItEnded`, `TestEveryFlawFitsTheCode`
 
-**Found by** sweeps of the simulator, built with `-tags invariants`, from 308e500d on. The oracle was not changed. To replay one, run `go run -tags invariants ./internal/lab/sim/cmd/simulate -trace -seed SEED FLAGS`. Any change to the protocol may give a seed another course.
+**Found by** sweeps of the simulator, built with `-tags invariants`, from 308e500d to 5dddf2f1. Over 66,000 new schedules ran, plain and with `-decisions`, `-homes`, `-scopes`, `-watches` and three mixes. Fourteen failed, and 20815 was found apart from those. The oracle was not changed. To replay one, run `go run -tags invariants ./internal/lab/sim/cmd/simulate -trace -seed SEED FLAGS`. Any change to the protocol may give a seed another course.
 
 | seed and flags | commit | failure | verdict |
 | --- | --- | --- | --- |
 | 72501313 `-watches` | 308e500d | a broken invariant of the store | Real, and [fixed](#a-watch-changed-a-history). |
 | 76600593 `-scopes -decisions -homes -watches` | d360c36b | not linearizable | A wrong answer, [fixed](#a-change-of-ttl-missed-the-value-that-it-had-ended). |
 | 74300860 and 74301104 `-homes`; 74400421 `-scopes`; 20815 `-scopes -watches`; 77100098 | d360c36b | a plain `DEL` is refused | [Open](#a-delete-that-races-a-set). |
+| 78400339 `-scopes`; 78700385 `-decisions -homes` | 5dddf2f1 | the same | The same. |
 | 71800670 `-scopes -decisions` | 308e500d | a plain decision gets `LOST` | [Open](#a-forged-time-in-a-poll). |
 | 76200350 `-decisions` | d360c36b | the same | The same. |
 | 73200455 `-decisions` | ec3142c8 | the same | The same. |
 | 73100736 | ec3142c8 | a token is ahead of the clock | Known: [a stamp from before the founding](seeds-at-the-end-of-the-fixes.md#a-stamp-from-before-the-founding). |
+| 80007939 `-scopes -decisions -homes -watches` | 308e500d | a decision gets `ERR` for a key with no home | [The simulator](#the-simulators-two). |
+| 79500170 `-watches` | 5dddf2f1 | needless `LOST` | The same. |
 
 ## A watch changed a history
 
@@ -38,6 +41,7 @@ A plain `DEL` of a homed key is [counted by its decider](../../decisions/protoco
 | --- | --- |
 | 74301104 | Its batch came 3 ms too late. |
 | 74400421 | It came 19 ms too late, while a node of the home worked in rounds. |
+| 78700385, 78400339 | It came 3 and 36 ms too late. |
 | 74300860, 20815 | The set's version led the clock, by 80 and 24 ms. |
 | 77100098 | It was late at its node already, so it had no `RisesUntil`. One node of its group heard nobody. |
 
@@ -49,7 +53,14 @@ No fix was tried. The delete could count as made just before the set, as a late 
 
 A plain decision first polls its region, and depends on all that this has acknowledged. In each seed, that region had just taken a write whose forged token named a time in another region's outage. The write was acknowledged ahead of the floor. The poll put that time into the decision's token. The decision waited over a second for it, and then got `LOST`, since nobody had served at that time.
 
-Readers of such a write are spared (`TestAClaimedTimeInAnOutageHarmsNoReader`), and polls are not. A decision could wait until the floor covers the poll's times, and then take the floor in their place. That was not tried. It failed about one schedule in 5,000 with `-decisions`, so it can hit a test's fixed seeds after any change.
+Readers of such a write are spared (`TestAClaimedTimeInAnOutageHarmsNoReader`), and polls are not. A decision could wait until the floor covers the poll's times, and then take the floor in their place. That was not tried. It failed about one schedule in 10,000 with `-decisions`, so it can hit a test's fixed seeds after any change.
+
+## The simulator's two
+
+Both answers are right, by a reading of the traces. The simulator was left as it is.
+
+- **80007939.** A second region was added while no prefix had a home, which frees every key. `noteHomes` learns that only from a new table, and `addRegion` makes none.
+- **79500170.** A watcher's token had a time of a region that was then lost and retired. `refresh` takes its session to have visited each of `w.regions`, from which that region had been dropped by then.
 
 ## Deliberate flaws
 
