@@ -226,6 +226,11 @@ func (t *Trunk) serveAndUnlock(l *lane) {
 	t.transmit(now)
 	t.unlock()
 	defer t.group.Movables.Add(l.conn)()
+	l.conn.BeforeRead(func() {
+		if t.wide.Load() {
+			t.group.line.await()
+		}
+	})
 	err := l.conn.Serve(func(data []byte) (int, error) { return t.receive(l, data) })
 	t.mu.Lock()
 	defer t.unlock()

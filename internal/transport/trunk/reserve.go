@@ -16,6 +16,7 @@ type Group struct {
 	// Movables has every lane. The caller passes it each connection that it accepts.
 	Movables socket.Movables
 
+	line readLine
 	born time.Time
 	// paused is how long the process has stood still, and tickedAt the time of the last tick.
 	paused, tickedAt atomic.Int64

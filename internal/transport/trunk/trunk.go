@@ -21,6 +21,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -75,6 +76,9 @@ type Trunk struct {
 	// life ends with Close.
 	life context.Context
 	end  context.CancelFunc
+
+	// wide says that its reserve is in use.
+	wide atomic.Bool
 
 	mu sync.Mutex // guards the rest, and the lanes and sessions
 	// reserved says that the trunk keeps a reserve.

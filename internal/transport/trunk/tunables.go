@@ -34,6 +34,9 @@ const (
 	// streamBlockBytes is the least that is allocated for the stream.
 	streamBlockBytes = 16 << 10
 
+	// The line of readers gives way after lanesInARow, and then moves for longestRun at most.
+	lanesInARow, longestRun = 16, 8 * time.Millisecond
+
 	// deliveryBytes is about the most that one call of the Handler is given.
 	deliveryBytes = 56 << 10
 	// keptBytes is the most memory that is kept for putting batches together.
