@@ -78,8 +78,20 @@ On five busy cores the machine is simply full: a thread that holds a node's lock
 | Emptying the scratch file | 16 ms for 60 MB | Another goroutine closes the old file. |
 | While the backlog settled, each tick took about as long as a heartbeat. A link's reader ticked, let go of the lock and took it straight back. | no client ran for 45 to 73 ms | A waiter goes first after 5 ms. Twelve replicas settle no more in a tick than four. |
 | The first touch of new memory, as logs and the index of unsettled entries grow | 13 to 22 ms | Nothing. |
-| Hundreds of lanes are ready to be read at once, ahead of a client. | 50 to 88 ms | Nothing yet. |
+| Hundreds of lanes are ready to be read at once, ahead of a client. | 50 to 88 ms | They wait in a line, which gives way to the poller after 16. |
 | A collection | 60 to 120 ms, with one of two threads | Nothing. |
+
+These are three runs each, in turn, on ten or eleven quiet cores. Both builds have the other mends, whose own gains were not measured apart.
+
+| | without the line | with it |
+| --- | --- | --- |
+| `TestLongBacklogs`: late reads | 1; 0; 3 | 0; 0; 0 |
+| `TestLongBacklogsOnANarrowLink`: late reads | 4; 0; 0 | 0; 0; 0 |
+| the slowest read within the limit, in either, ms | 70 to 99.5 | 30 to 91 |
+| 192 MB took, s | 6.7; 3.9; 3.8 | 4.0; 4.0; 3.9 |
+| 8 MB after a firewall's restart took, ms | 911 to 931 | 927 to 982 |
+
+Six other tests of long links passed in every run of both. On five busy cores three of those failed with the line, while the machine stalled. 192 MB still take over five times as long as the links need.
 
 **A crowd on a wiped node** is one thread's work: 40,000 reads in 100 ms. Each was first tried at a replica that was still copying, and then parsed again. And the node took more threads only after a window of load. Both are mended for a node that is copying most of its shards. In twelve runs each, in turn, the last answer came after 102 to 166 ms before, and 72 to 132 ms after. The test passed in none and in seven.
 

@@ -70,8 +70,27 @@ The steps stay on the ordinary link, which lets at most 512 KiB of them stand ah
 
 It may yet pay where a round trip is 1 ms or more, with TLS, or where a copy takes a link away from the relay. None of those has been measured.
 
+## Absences, pauses and new regions
+
+These are single runs of `bench/repair.sh` on five cores that the nodes, the load and other work shared. The p99 is the booking's, of the median second.
+
+| job | GB | seconds | MB copied | p99, ms | slowest read, ms |
+| --- | --- | --- | --- | --- | --- |
+| a node is down | 2.6 | | | 32 | 29 |
+| empty disk | 2.4 | 18.2 | 2,424 | 52 | 31 |
+| back after ten minutes | 2.3 | 35.5 | 2,294 | 92 | 367 |
+| woken after 30 s, at the ordinary pace | 1.2 | 36.4 | 2,313 | 350 | 96 |
+| **woken, in bulk** | 1.2 | 22.0 | 1,873 | 151 | 59 |
+
+**A long absence takes twice as long as a rebuild,** where it should take no longer. Each key had been written about five times, so the node loaded its images, and then copied everything. That run had 1,800 refusals in its twelve minutes, some of them beside other tests; we do not know when they came.
+
+**An active replica that does not serve now copies in bulk** from a peer. Its records still go through the journal. It copied more than the node holds, which was not traced. The two builds differ in other ways too.
+
+**A founder copies two shards at a time** from a source in another region, so that its peers can take those while it fetches the next. In the simulator, with eight shards and nodes that each take in 400 kB a second, the founder was full after 27 s and all three after 38. With all eight at once, that story had not ended after 120 s. It has not been timed on real processes. To have all three copy from afar would triple the bytes on the long link.
+
 ## What is left
 
-- An active replica's copy is never in bulk, since it shows its records at once. So a node that was paused or cut off, and not restarted, still gets 128 MiB a second from each source.
-- A new region's founder copies from afar, and its peers only then copy from it. That has not been timed over a long link.
+- A start reads as fast as it can, and serves no shard before it has loaded all.
+- Tables are built under the node's lock, a step at a time.
+- A node that has been away for long loads its images even if nearly all their values are out of date.
 - A copy that is broken off begins its shard again.
