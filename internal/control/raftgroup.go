@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -75,17 +76,13 @@ func (a *Agent) newRaftGroup() (*raftGroup, error) {
 	return c, err
 }
 
-// await returns the outcome of a request to Raft, which leaves some unanswered
-// for ever when it shuts down.
+// await returns the outcome of a request to Raft. That leaves some unanswered for ever when it
+// shuts down, unless their ShutdownCh is set, and the types that have that field are not exported.
 func (c *raftGroup) await(f raft.Future) error {
-	done := make(chan error, 1)
-	go func() { done <- f.Error() }()
-	select {
-	case err := <-done:
-		return err
-	case <-c.ended:
-		return raft.ErrRaftShutdown
+	if ends := reflect.Indirect(reflect.ValueOf(f)).FieldByName("ShutdownCh"); ends.CanSet() {
+		ends.Set(reflect.ValueOf(c.ended))
 	}
+	return f.Error()
 }
 
 // bootstrap gives a new group its voters, and stands for election at once.
