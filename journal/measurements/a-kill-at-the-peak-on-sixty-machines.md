@@ -1,7 +1,7 @@
 # A kill at the peak, on sixty machines
 
 - About: why a machine's death at 4.4 million operations a second aborts bookings, and where nodes spend their time
-- State: open
+- State: fixed
 - Commit: 1ffc78c8
 
 ## The questions
@@ -34,7 +34,7 @@ No answer of ours was wrong.
 - Its writes then stopped showing elsewhere for over 5 s, which aborted a few bookings in other regions.
 - The survivors' logs grew by 4.7 MB a second, and none spilled.
 
-So retries seem to gather on the two survivors and keep them down. The profile was taken before the collapse, and does not show that.
+So retries seem to gather on the two survivors and keep them down. The profile was taken before the collapse, and does not show that. The stand-in then did: reads that waited for the starved replica were hedged to it. With that mended, [a kill aborts nothing](no-aborts-on-sixty-machines.md).
 
 ## The healthy run
 

@@ -1,7 +1,7 @@
 # The short path on sixty machines
 
 - About: the main job at full size, in turn with a58caa59 and the bare cluster, and where its time goes
-- State: open
+- State: replaced
 - Commit: 082dd313
 
 At 4.4 million operations a second, the booking's p99 fell from 8 to 14 s to about 3, which is near the bare cluster's. **Most targets are still missed.** A killed machine aborts bookings all over its region, and so does a starved one when hops change hosts. No run of a real build had a wrong answer or a crash.

@@ -117,3 +117,10 @@ A listing leaves out an expired key by the clock alone, and moves no token.
 ### Tests
 
 `sim/expiry_test.go`. Some of its stories fail with each rule taken out: the read's wait, the deadline in the cut, its cover in the journal, and leaving out the token's lead.
+
+## A margin before the deadline
+
+One more rule has been weighed, and not built: no TTL is extended in its last 250 ms, and a read reports an expiry only once it has heard every region up to that margin. A late extension would answer 0 at once, so no pipeline would fall behind. Whoever builds it must answer two doubts.
+
+- Programs send `ZADD` or `HSET` and then `EXPIRE`, and ignore the second reply. In a key's last 250 ms they would lose what they had just added, with no fault. That may be commoner than a value that returns.
+- In a partition, a reader cannot tell a key that merely expires from one that was extended. So the second half refuses both, or neither.
