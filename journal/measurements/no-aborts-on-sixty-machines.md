@@ -84,7 +84,7 @@ Commit 72e68604 ran on other machines, whose hosts took 0.47 cores. It did 3.86 
 
 ## What stands in the way
 
-1. **Nodes spend 30% of a machine outside the kernel, and the bare ones 9%.** The profile is flat, and [most of it is paid for each round](what-a-round-costs.md). Many small changes took about a tenth off. One shard for each replica set, in place of four, would save as much again, and give up room to grow.
+1. **Nodes spend 30% of a machine outside the kernel, and the bare ones 9%.** The profile is flat, and [most of it is paid for each round](what-a-round-costs.md). Many small changes took nodes from 20.9 µs to 19.1 to 19.9, on different machines. One shard for each replica set, in place of four, would save 7 to 10%, and give up room to grow.
 2. **The p99 is that of machines which lose half of their cores.** Their clients now use other machines' nodes, but still share the starved cores with ten nodes that apply every write. The bare cluster has the same p99.
 3. **A crossing between nodes takes 10 to 15 ms,** and [every stage of it waits for a core](../decisions/speed/where-a-crossing-waits.md).
 4. **We send a fifth more bytes and two fifths more packets than the bare cluster.** A healthy minute has 430,000 to 710,000 hedges between nodes and 76,000 to 88,000 repairs, and 2.5 to 2.8% of copies come twice. None of that is traced at this commit.
