@@ -47,7 +47,8 @@ def scripted(answers: list[bytes], sent: list[bytes]) -> Iterator[str]:
                 while data := self.request.recv(4096):
                     for name, *_ in commands.feed(data):
                         sent.append(name)
-                        fixed = b"*0\r\n" if name == b"CLUSTER" else b"+OK\r\n"
+                        now = b"*2\r\n$10\r\n%d\r\n$1\r\n0\r\n" % time.time()
+                        fixed = {b"CLUSTER": b"*0\r\n", b"TIME": now}.get(name, b"+OK\r\n")
                         answer = answers.pop(0) if name == b"WP.GET" else fixed
                         self.request.sendall(answer)
                         if answer.startswith(b"+WAITED") and answer.count(b"\n") == 1:
