@@ -2,7 +2,7 @@
 
 # Bugs: recovery and membership
 
-128 entries of [the journal](../../README.md).
+129 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -109,6 +109,7 @@
 | [Restores that stay open](restores-that-stay-open.md) | two cases of undeclared restores | open |
 | [A planned retirement that lost a scope's writes](retiring-without-an-heir.md) | a planned retirement that lost a scope's writes | fixed |
 | [Seven failing seeds of 2ca5181a](seeds-after-decisions.md) | seven failing schedules, traced | open: a needless loss and a refusal |
+| [Failing seeds after homes and the feed](seeds-after-homes-and-the-feed.md) | a sweep of new schedules, traced; a watch that changed a stored history; a change of TTL that missed the value it had ended; deletes that race a set | fixed in part; open: needless refusals |
 | [Failing seeds at the end of the fixes](seeds-at-the-end-of-the-fixes.md) | failing schedules, traced; a holder that read an overruled message; `LOST` after an expiry in a commit record; a decider that hears nobody | fixed in part; open: needless refusals |
 | [Sessions that a cut left refused everywhere](sessions-that-a-cut-stranded.md) | sessions that no region would serve | fixed in part |
 | [A write that settled while its replica was out of office](settled-while-out-of-office.md) | a resumed replica showed a write that was not secure | fixed |

@@ -2,14 +2,14 @@
 
 # Bugs: writes and messages
 
-56 entries of [the journal](../../README.md).
+57 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [Writes of new keys were refused once tombstones were on disk](a-bound-taken-for-a-write.md) | refusals once tombstones were on disk | fixed |
 | [A burst of atomic writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
 | [A busy connection's prompt writes were refused](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
-| [A change of TTL just after a prefix gets a home misses its region's write](a-change-of-ttl-just-after-a-prefix-gets-a-home.md) | a plain `EXPIRE` or `GETEX` that reads in a new home before that has the other regions' writes | open |
+| [A change of TTL just after a prefix gets a home misses its region's write](a-change-of-ttl-just-after-a-prefix-gets-a-home.md) | a plain `EXPIRE` or `GETEX` that reads in a new home before that has the other regions' writes | fixed |
 | [A far snapshot took on a forged time](a-claim-in-a-far-snapshot.md) | a forged time that reached honest sessions through a scope | fixed |
 | [A late copy of a replaced write erases a fill](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | fixed, up to a limit |
 | [A `DEL` got `ERR` and deleted some keys](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
@@ -28,6 +28,7 @@
 | [A sender that had only read stamped by its wall clock](a-reader-that-stamped-by-its-wall-clock.md) | a Python sender that had only read | replaced by [servers-stamp-messages](../../decisions/protocol/servers-stamp-messages.md) |
 | [A redelivery got STALE after two fills](a-redelivery-after-two-fills.md) | a needless `STALE` for a message | fixed |
 | [A redelivery erased a later fill](a-redelivery-that-erased-a-fill.md) | reading before a message's write | fixed |
+| [A snapshot that asked a shard twice](a-snapshot-that-asked-a-shard-twice.md) | `WP.MGET` gave two versions of a key that it named twice | fixed |
 | [A retry after a fallback was another write](a-version-that-moved-after-a-fallback.md) | a retry that was another write | fixed |
 | [A write lost to its session's earlier, unanswered one](a-write-after-an-unanswered-one.md) | a cancelled write that beat its session's next | fixed |
 | [A write that waits behind far decisions undoes later ones](a-write-behind-far-decisions.md) | an abandoned pipeline that undoes later writes | fixed |

@@ -2,11 +2,12 @@
 
 # Decisions: clients
 
-27 entries of [the journal](../../README.md).
+28 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A lone call wakes fewer threads](a-lone-call.md) | what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved | open |
+| [A slow server's backlog stays in the client](a-window-for-each-connection.md) | calls that were given up, a client that is starved itself, and what each rule of the Go client's load control is for | current |
 | [Clients no longer read or build a token's bytes](an-opaque-token.md) | the texts that clients join in place of building tokens, the label for rows, and what earlier clients allow | current |
 | [Routing and connections in the client](client-connections.md) | routing, and sharing connections | current |
 | [Leaving a silent server](client-failover.md) | leaving a silent server | replaced by [go-client-silence](go-client-silence.md) |
@@ -19,7 +20,7 @@
 | [Handles in Node.js, and streams without trailers](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
 | [A message's ID fixes the write's version](ids-from-messages.md) | making a redelivery the same write | replaced in part by [servers-stamp-messages](../protocol/servers-stamp-messages.md) |
 | [Keeping clients off a node that cannot serve](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
-| [Clients leave a starved machine](leaving-a-starved-machine.md) | how the Go client finds that its nearest server's machine is starved, and where it goes | current |
+| [Clients leave a starved machine](leaving-a-starved-machine.md) | how clients find that their nearest server's machine is starved, and where they go | current |
 | [Why the Go client is not a module of its own](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |
 | [Which region is a client's own](own-region.md) | which servers may answer a read with no token | current |
 | [The Python client](python-client.md) | one core for blocking and asyncio calls | current |

@@ -2,18 +2,22 @@
 
 # Decisions: speed and overload
 
-40 entries of [the journal](../../README.md).
+45 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
+| [A bulk load gives way](a-bulk-load-gives-way.md) | how a node tells a loader, and paces it by the delay of its neighbours' calls | current |
+| [What a call costs at its entry node, step by step against the bare cluster](a-calls-way-through-its-entry-node.md) | the short path from the client's socket to a replica and back: what was cut, what was tried in vain, and why it stays at twice the bare cluster's | open |
 | [A crowd of new connections](a-crowd-of-new-connections.md) | thousands connect to a new process | open |
 | [A preload keeps a fixed number of writes in flight](a-fixed-window-for-preloads.md) | why loading 20 million keys took 362 s, and takes 67 | current |
 | [A short path for writes](a-short-path-for-writes.md) | the usual write from the client to its coordinator's log, and back | current |
 | [A node that stutters or crawls](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
 | [A sudden peak collapsed a region](a-sudden-peak.md) | a collapse that the gate cannot see; the lobby, the budget for resends, and when to leave a relay | open |
+| [A window for a hot tag](a-window-for-a-hot-tag.md) | reads of one hash tag wait at their entry node, in a window that follows the replicas' speed | current |
 | [A generator that is behind makes no goroutine for an arrival](arrivals-wait-in-line.md) | why a starved generator spent up to 16 times as much on an operation | current |
 | [Calls in vain give way](calls-in-vain-give-way.md) | sound calls beside a flood of refusals | current |
 | [A fifth less CPU for an operation](cheaper-operations.md) | a fifth less CPU an operation, and why not half | open |
+| [Chores between rounds](chores-between-rounds.md) | settling, trimming and writing out the journal in a node's rest, and in bulk | current |
 | [A node with cold caches waits for page tables](cold-caches.md) | nodes that wake seldom | current |
 | [What the fixes since 4eca8de cost](cost-of-the-fixes.md) | what durability cost | open |
 | [Crowds and crafted input](crowds-and-crafted-input.md) | clients that could harm a node | current |
@@ -21,6 +25,7 @@
 | [From a quarter of Valkey's speed to its equal](fewer-wake-ups.md) | why wake-ups were the main cost | current |
 | [First touches](first-touches.md) | stalls on new memory, and a crowd on a new process | open |
 | [A gate for busy machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
+| [Hops that roam to a starved generator wait in line](guests-wait-in-line.md) | whose fault the aborts with `--roam` were | current |
 | [Hedging only round silence](hedging-only-round-silence.md) | when a node hedges, and when it waits | current |
 | [The shell around the state machine](host-and-connections.md) | the shell around the state machine | current |
 | [Reads of a hot key share an ask](hot-reads.md) | reads of one key that meet in a frame share it, and a window bounds the frames | current |
