@@ -775,3 +775,5 @@ An independent model read every change to an existing test, to the simulator and
 | A read that waits for a late peer's reports tells of at most 88 ms (0ad03db5, 472b58c7) | **No rule changed, but one was blinded.** The simulator fails a busy node's read whose `TokenWait` is over 100 ms. Seeds 133 and 152 failed so, and the fix capped what is reported, not the wait. That is a wait for consistency, so the manual now names it as an exception to the limit. The rule on the whole call still holds, with its 300 ms for queues, and so does the one for a node with processors to spare. Nothing in random schedules checks that the peer was really late. |
 
 That reading goes up to 5dddf2f1. Its own changes to tests restore or add cases, and no other model has read them.
+
+Two tests failed by chance afterwards, and their causes were mended with no second reader. The scripted server of Python's `test_waits.py` now answers `TIME` with a time, since the client rightly hung up on `OK`. The control tests on fake time found a goroutine that waited for ever on a Raft group that had ended; the product no longer starts it.
