@@ -270,7 +270,7 @@ func TestHomesCountNoValueThatStays(t *testing.T) {
 			w.stepUntil("the answers", func() bool { return set != nil && deleted != nil })
 			w.runFor(50 * ms)
 			want := "code"
-			if deleted.Err != nil && !errors.Is(deleted.Err, gateway.ErrTryAgain) || set.Err != nil {
+			if deleted.Err != nil || set.Err != nil {
 				w.failf("got %v and %v", deleted.Err, set.Err)
 			} else if deleted.Err == nil && deleted.Results[0].Found {
 				want = ""

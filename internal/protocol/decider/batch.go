@@ -220,6 +220,9 @@ func (d *Decider) apply(e *keycmd.Effect, c *call, several bool, b *batch) {
 	if several {
 		cell.dates.Together = d.together(b)
 	}
+	if cell.state.Found && !e.Next.Found {
+		b.erase(cell.key, cell.version)
+	}
 	b.bytes += len(e.Next.Value) - len(cell.state.Value)
 	cell.become(e.Next)
 }

@@ -95,7 +95,7 @@ func (d *Decider) Busy() bool {
 
 // Bytes returns about the memory that the Decider holds for long.
 func (d *Decider) Bytes() int64 {
-	return int64(d.index.receipts)*indexedBytes + int64(len(d.turn.shared.references))*referenceBytes
+	return int64(d.index.receipts)*indexedBytes + int64(d.index.erasures)*erasureBytes + int64(len(d.turn.shared.references))*referenceBytes
 }
 
 // Step goes as far as it can without another report.

@@ -12,15 +12,17 @@ import (
 type index struct {
 	parts map[stamp.Time]*indexPart
 	// through has the number of each region's last batch that has been indexed.
-	through  [stamp.MaxRegions]uint64
-	receipts int
+	through            [stamp.MaxRegions]uint64
+	receipts, erasures int
 	// oldest is the least of the parts' own.
 	oldest oldest
 }
 
 type indexPart struct {
 	batches map[uint64]batchName
-	oldest  oldest
+	// erased has the highest erasure of each key, of the batches that ran in the span.
+	erased map[uint64]stamp.Version
+	oldest oldest
 }
 
 // oldest has, for each region, the number of the first batch that has some receipts, or zero.
@@ -52,20 +54,49 @@ func (x *index) find(name stamp.Version, span stamp.Time) (batch batchName, foun
 	return batch, found
 }
 
-func (x *index) add(name stamp.Version, batch batchName, span stamp.Time) {
-	part := x.parts[name.Time/span]
+// partFor returns the part that is to hold something of a batch.
+func (x *index) partFor(batch batchName, at, span stamp.Time) *indexPart {
+	part := x.parts[at/span]
 	if part == nil {
 		if x.parts == nil {
 			x.parts = map[stamp.Time]*indexPart{}
 		}
-		part = &indexPart{batches: map[uint64]batchName{}}
-		x.parts[name.Time/span] = part
+		part = &indexPart{batches: map[uint64]batchName{}, erased: map[uint64]stamp.Version{}}
+		x.parts[at/span] = part
 	}
+	part.oldest.lower(batch.region(), batch.number())
+	x.oldest.lower(batch.region(), batch.number())
+	return part
+}
+
+func (x *index) add(name stamp.Version, batch batchName, span stamp.Time) {
+	part := x.partFor(batch, name.Time, span)
 	x.receipts -= len(part.batches)
 	part.batches[shorten(name)] = batch
 	x.receipts += len(part.batches)
-	part.oldest.lower(batch.region(), batch.number())
-	x.oldest.lower(batch.region(), batch.number())
+}
+
+func (x *index) addErasures(all []wire.Erasure, batch batchName, ranAt, span stamp.Time) {
+	if len(all) == 0 {
+		return
+	}
+	part := x.partFor(batch, ranAt, span)
+	x.erasures -= len(part.erased)
+	for _, e := range all {
+		if part.erased[e.Key].Less(e.Version) {
+			part.erased[e.Key] = e.Version
+		}
+	}
+	x.erasures += len(part.erased)
+}
+
+func (x *index) erasedAbove(key uint64, saw stamp.Version) bool {
+	for _, part := range x.parts {
+		if saw.Less(part.erased[key]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (x *index) addAll(receipts []wire.Receipt, batch batchName, span stamp.Time) {
@@ -88,9 +119,9 @@ func (x *index) forget(before, span stamp.Time) {
 	if len(x.parts) == had {
 		return
 	}
-	x.receipts, x.oldest = 0, oldest{}
+	x.receipts, x.erasures, x.oldest = 0, 0, oldest{}
 	for _, part := range x.parts {
-		x.receipts += len(part.batches)
+		x.receipts, x.erasures = x.receipts+len(part.batches), x.erasures+len(part.erased)
 		for r, number := range part.oldest {
 			x.oldest.lower(stamp.Region(r), number)
 		}
@@ -116,10 +147,11 @@ func (d *Decider) catchUp(r stamp.Region, last *wire.Succession, held holding) (
 		if record.Version.Time == 0 && held == mayLack {
 			break
 		}
-		receipts := wire.DecodeProposal(record.Value).Receipts
-		d.index.addAll(receipts, name, d.span())
-		d.kept.add(receipts, record.Expires, d.span())
-		budget -= batchCost + len(receipts)
+		b := wire.DecodeProposal(record.Value)
+		d.index.addAll(b.Receipts, name, d.span())
+		d.index.addErasures(b.Erasures, name, record.Version.Time, d.span())
+		d.kept.add(b.Receipts, record.Expires, d.span())
+		budget -= batchCost + len(b.Receipts) + len(b.Erasures)
 		if last.Time+d.receiptsLast() < d.Env.Now && held == holdsAll { // so have all the others
 			*through = last.Number - 1
 		}

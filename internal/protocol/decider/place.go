@@ -96,7 +96,7 @@ func (c *cell) lastSent() stamp.Time { return cmp.Or(c.dates.Sent.Time, c.lastCh
 func (c *call) undoesLaterWrite(cell *cell, now stamp.Time) bool {
 	written := cell.base.Version.Time
 	switch {
-	case !c.writes || c.Wanted == 0:
+	case !c.writes || c.Wanted == 0, c.counts() && c.tombstone.Less(cell.base.Version):
 		return false
 	case c.Watch != nil && !c.counts() || keycmd.UndoesNothing(c.command(), cell.state.Found):
 	case c.AfterPause:

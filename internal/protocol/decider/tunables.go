@@ -38,8 +38,8 @@ const (
 	// indexAtOnce bounds the receipts that one step indexes, to about a millisecond's worth.
 	// A batch counts as batchCost more.
 	indexAtOnce, batchCost = 16384, 4
-	// indexedBytes is about the memory that the index takes for a receipt.
-	indexedBytes = 28
+	// indexedBytes is about the memory that the index takes for a receipt, and erasureBytes for an erasure.
+	indexedBytes, erasureBytes = 28, 40
 	// A reply is long from longReplyBytes on, and it takes about referenceBytes to find one again.
 	longReplyBytes, referenceBytes = 128, 96
 )

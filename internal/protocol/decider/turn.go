@@ -105,13 +105,14 @@ func (d *Decider) publish() {
 		d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)
 	}
 	receipts := d.receiptsOf(b)
-	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts, Unchanged: b.Unchanged, AnyKey: b.AnyKey}, b.Past)
+	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts, Unchanged: b.Unchanged, AnyKey: b.AnyKey, Erasures: b.Erasures}, b.Past)
 	if b.Releases {
 		d.release(b)
 	}
 	if t.adopted {
 		d.index.addAll(b.Receipts, name, d.span())
 	}
+	d.index.addErasures(b.Erasures, name, b.Time, d.span())
 	if b.Number > d.index.through[d.home] {
 		d.kept.add(b.Receipts, receipts.Expires, d.span())
 	}

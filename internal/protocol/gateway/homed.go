@@ -209,11 +209,8 @@ func (g *Gateway) countInHome(w *write) {
 		// If it has found nothing, one more report brings the writes that were on their way, and that it will erase.
 		Fresh: w.Results[0].Found,
 	}
-	if !g.late(w.Op) || w.Far {
-		args.Decision.RisesUntil = g.env.Now + leastPatience
-	}
-	if w.decidedIn != g.home {
-		args.Decision.RisesUntil += g.farTrip(w.decidedIn)
+	if found := &w.Results[0]; found.Found && found.outline != nil {
+		args.Decision.Saw = found.outline.Version
 	}
 	if w.unapplied != nil {
 		args.Decision.Watch = &wire.Watch{Found: w.Results[0].Found, Version: w.unapplied.mark.Version}

@@ -46,8 +46,8 @@ type Decision struct {
 	Watch *Watch
 	// Retimes says that it only changes the TTL of a decided value, which a free key may have been left with.
 	Retimes bool
-	// RisesUntil is the time up to which a delete may take a higher version, to beat a write that it finds.
-	RisesUntil stamp.Time
+	// Saw, unless zero, is the version of the value that a delete found in its first round.
+	Saw stamp.Version
 	// AnyKey says that its caller may use every key. Looked has those that the gateway has read besides the ones that the command names.
 	AnyKey bool
 	Looked [][]byte
@@ -60,7 +60,7 @@ func (m *Decision) walk(c *codec) {
 	c.time(&m.Reflects)
 	c.time(&m.Until)
 	c.time(&m.Wanted)
-	c.time(&m.RisesUntil)
+	c.version(&m.Saw)
 	c.version(&m.Date)
 	c.flags(&m.MarksResolved, &m.Fresh, &m.Unnamed, &m.AfterPause, &m.Retimes, &m.AnyKey, &watches)
 	if c.reading {
@@ -111,6 +111,14 @@ type Proposal struct {
 	// 2ca5181a have AnyKey instead, which is not stored.
 	Unchanged [][]byte
 	AnyKey    bool
+	// Erasures has one for each value that a call has counted or deleted.
+	Erasures []Erasure
+}
+
+// Erasure says that a key was left without a value at a version. Key is its hash.
+type Erasure struct {
+	Key     uint64
+	Version stamp.Version
 }
 
 // Succession is what each batch takes over from the one before. None of it goes back.
@@ -170,6 +178,14 @@ func (m *Proposal) walk(c *codec) {
 	sized(c, &m.Unchanged)
 	for i := range m.Unchanged {
 		c.bytes(&m.Unchanged[i], keyspace.MaxKeyBytes)
+	}
+	if c.reading && c.done() || !c.reading && len(m.Erasures) == 0 {
+		return
+	}
+	sized(c, &m.Erasures)
+	for i := range m.Erasures {
+		c.uint(&m.Erasures[i].Key)
+		c.version(&m.Erasures[i].Version)
 	}
 }
 

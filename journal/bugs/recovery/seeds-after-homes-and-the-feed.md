@@ -10,7 +10,7 @@
 | --- | --- | --- | --- |
 | 72501313 `-watches` | 308e500d | a broken invariant of the store | Real, and [fixed](#a-watch-changed-a-history). |
 | 76600593 `-scopes -decisions -homes -watches` | d360c36b | not linearizable | A wrong answer, [fixed](#a-change-of-ttl-missed-the-value-that-it-had-ended). |
-| 74300860 and 74301104 `-homes`; 74400421 `-scopes`; 20815 `-scopes -watches`; 77100098 | d360c36b | a plain `DEL` is refused | [Open](#a-delete-that-races-a-set). |
+| 74300860 and 74301104 `-homes`; 74400421 `-scopes`; 20815 `-scopes -watches`; 77100098 | d360c36b | a plain `DEL` is refused | [Since fixed](#a-delete-that-races-a-set). |
 | 78400339 `-scopes`; 78700385 `-decisions -homes` | 5dddf2f1 | the same | The same. |
 | 71800670 `-scopes -decisions` | 308e500d | a plain decision gets `LOST` | [Open](#a-forged-time-in-a-poll). |
 | 76200350 `-decisions` | d360c36b | the same | The same. |
@@ -47,7 +47,7 @@ A plain `DEL` of a homed key is [counted by its decider](../../decisions/protoco
 
 Nothing wrong is written, but a58caa59 had no such refusal. Rounds last up to 16 ms, so a busy cluster probably meets it whenever a `DEL` and a `SET` of one key cross. That was not measured.
 
-No fix was tried. The delete could count as made just before the set, as a late write does. But its count would then be of the value that the set replaced, and the decider does not know whether another delete has counted that.
+The delete now [counts as made just before the set](../decisions/a-delete-that-races-a-set.md).
 
 ## A forged time in a poll
 

@@ -54,7 +54,7 @@ A plain `DEL` used to count by a read before its write, so two callers could bot
 
 At first, runs of up to 63 writes were made in turn if they had a `DEL`. An independent model found those 6 to 11 times slower than before in one region, and 30 deletes took 5.8 s from another. Side by side they would be quick and exact, but a connection's writes must become visible in order: one may be the release of a lock on the other. So several deletes are one atomic write, as before, and only a lone one is taken out of its run. A run also ends where the home changes.
 
-A delete that races a `SET` whose ID leads the home's clock may get `TRYAGAIN`.
+A delete that a `SET` overtakes [counts as made before it](../../bugs/decisions/a-delete-that-races-a-set.md).
 
 ## Pipelines that were given up
 

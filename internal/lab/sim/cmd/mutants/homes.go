@@ -24,5 +24,8 @@ var homeMutants = []mutant{
 	{"missKeysJustHomed", homedCalls, "|| blind &&", "|| false && blind &&"},
 	{"missOwnExpiry", "protocol/gateway/expire.go", "found.retimed == c.retiming.id:", "false:"},
 	{"countByPeek", homedCalls, "return op.Kind == Del && op.Plain &&", "return false && op.Plain &&"},
+	{"countOfATakenValue", deletes, " && !d.erasedAbove(cell.key, c.Saw, b)", ""},
+	{"erasuresOfOneBatch", deletes, "return d.index.erasedAbove(hash, saw)", "return false"},
+	{"decisionsEraseNothing", batch, "if cell.state.Found && !e.Next.Found {", "if false {"},
 	{"countWithoutDeleting", deletes, "if found && !top.Less(version) {", "if false {"},
 }

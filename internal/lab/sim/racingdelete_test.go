@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+)
+
+// Deletes, and at times a GETDEL, race a set that lies above them all. If that set stays, one of them has taken the value before it.
+func TestHomesCountAValueOnceThatASetReplaces(t *testing.T) {
+	for name, pauses := range map[string]bool{"one decider": false, "a paused one": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+				for range 150 {
+					w.insist(w.machines[0], w.seatOp(gateway.Set, []byte("old")))
+					first, lan := w.deciders()[0], w.lan
+					calls, takers := 0, 0
+					answered := func(op *gateway.Op) {
+						if calls--; op.Err != nil {
+							w.failf("a call gave %v", op.Err)
+						} else if op.Kind == gateway.Del && op.Results[0].Found || op.Kind == gateway.Decide && keycmd.Reply(op.Results[0].Value).Value().Text != nil {
+							takers++
+						}
+					}
+					soon := func(send func(*machine)) {
+						if m := pick(w.dice, w.machines...); m != first || !pauses {
+							calls++
+							w.after(w.between(0, 6*lan), func() { send(m) })
+						}
+					}
+					submit := func(op gateway.Op) {
+						op.Done = answered
+						soon(func(m *machine) { m.submit(&op) })
+					}
+					if w.percent(50) {
+						submit(w.seatDecision("GETDEL"))
+					}
+					for range 3 {
+						soon(func(m *machine) { w.plainDelete(m, answered) })
+					}
+					tried, set := calls, w.seatOp(gateway.Set, []byte("new"))
+					set.ID.Time += 20 * ms
+					w.highest += 20 * ms
+					submit(set)
+					if pauses {
+						w.after(w.between(0, 6*lan), func() { w.pauseFor(first, 50*ms) })
+					}
+					w.stepUntil("the answers", func() bool { return calls == 0 })
+					w.runFor(100 * ms)
+					left := w.insist(w.machines[0], gateway.Op{Keys: [][]byte{seat}, Plain: true}).Results[0]
+					if string(left.Value) == "new" && takers != min(tried, 1) {
+						w.failf("%d of %d calls took the value that the set replaced", takers, tried)
+					}
+				}
+			})
+		})
+	}
+}
