@@ -83,7 +83,6 @@ func TestVouchesOutliveALossOfPowerToAnyTwoReplicas(t *testing.T) {
 }
 
 // The coordinator is then the only replica with the write, and has never heard that it was committed.
-// If it loses power too, the write may be among the group's last, which are lost. Its session must be told.
 func TestVouchesOutliveTheDisksOfBothPeers(t *testing.T) {
 	for _, fault := range []string{"stays up", "crashes", "syncs, and loses power"} {
 		t.Run("the coordinator "+fault, func(t *testing.T) {
@@ -107,9 +106,8 @@ func TestVouchesOutliveTheDisksOfBothPeers(t *testing.T) {
 				startAll(group[1:])
 				w.runFor(10 * second)
 				w.endWaits()
-				if w.readBack(c, 3*second, gateway.ErrTryAgain, gateway.ErrLost); fault != "syncs, and loses power" {
-					w.expectEverywhere(c)
-				}
+				w.readBack(c, 3*second, gateway.ErrTryAgain, gateway.ErrLost)
+				w.expectEverywhere(c)
 			})
 		})
 	}
@@ -138,6 +136,15 @@ func TestVouchesLeaveOutAnEntryThatComesLate(t *testing.T) {
 func TestVouchesAreNotSentOverAQuickNetwork(t *testing.T) {
 	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
 		entry, _ := w.forwardedGroup(0)
+		w.writeExpectingVouches(entry, 0)
+	})
+}
+
+// Nodes take up that setting one by one.
+func TestVouchesAreNotAskedForByACoordinatorThatPromisesItsDisk(t *testing.T) {
+	direct(t, Chaos, []int{6}, quickLinks, func(w *world) {
+		entry, group := w.forwardedGroup(ms)
+		group[0].node.SyncAlways()
 		w.writeExpectingVouches(entry, 0)
 	})
 }

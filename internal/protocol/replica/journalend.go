@@ -23,7 +23,7 @@ func (s *journal) noteLogged(past stamp.Time) { s.env.loggedPast = max(s.env.log
 func (s *journal) journalEnd() stamp.Time { return min(s.env.loggedPast, s.ceiling) }
 
 // replayJournalEnd works out wire.Answer.Coordinated. Only a replica that was active
-// has what its predecessors coordinated, and a refounding drops what is uncommitted.
+// has what its predecessors coordinated, and a refounding may drop what is uncommitted.
 func (s *journal) replayJournalEnd() {
 	if s.history.end != (wire.End{}) || !s.id.Complete {
 		s.coordinated = s.history.end.Coordinated

@@ -69,6 +69,8 @@ func (s *Replica) standAside() {
 			closed = max(s.closed, s.watermark[s.home])
 		}
 		s.group.commit(s.own().last, closed+1)
+	} else if !s.local().forked { // it has lost power, and a later stamp would say that it had not
+		s.group.commit(s.own().last, 0)
 	}
 	s.id.Survivor = s.id.Survivor || s.id.Complete
 	s.stepDown()

@@ -12,10 +12,11 @@ import (
 // That Ack still follows. So a peer may always keep quiet, and does unless the case is plain:
 //   - It has stored the entry at its own From. So has the other, and no watermark has passed that without it.
 //   - It is current, and has barred no ID. Of any two replicas that have, one is a peer; see bar.go.
-//   - Its node does not promise disks.
+//   - Its node does not promise disks, and nor does the coordinator's.
 //
 // The coordinator may not know yet that the write is committed. A reader at a peer can already see it in
-// that state, so a survivor keeps its unconfirmed entries, and a fresh report tells of it.
+// that state, so a survivor keeps its unconfirmed entries, and a fresh report tells of it. Any disk keeps
+// them in a refounding that lacks a peer's.
 // See journal/decisions/speed/peers-vouch-for-a-write.md.
 
 // vouchTrip is the least trip to a peer at which vouches save more than they cost. Over a quicker
@@ -23,7 +24,7 @@ import (
 const vouchTrip = 400
 
 func (s *acks) wantsVouches(entry topology.NodeID) bool {
-	return entry != s.env.Self && s.laggard.first >= vouchTrip
+	return entry != s.env.Self && !s.env.Syncs.Always && s.laggard.first >= vouchTrip
 }
 
 // listAwaited appends the usual writes that wait for the entries of a run of the own log.

@@ -52,4 +52,15 @@ With the relay's own rounds, on shared cores, two turns of each gave a booking 1
 
 The simulator's stories cut the peers off from the coordinator, so that a write is acknowledged which it has not committed. Any two replicas then lose power, or both peers their disks, and the third may crash too. `mutants writes` lays five flaws over the vouches.
 
-**One case is worse than before.** If both peers lose the write before the coordinator hears from either, and the coordinator then loses power, it drops the entry as uncommitted, even from a synced disk. Before, that write would not have been acknowledged. All three replicas have then failed, and the write is one of the group's last, so the manual's bound holds. The story checks that its session is refused, and is never shown the older value.
+## A second reading
+
+Another model read the protocol against each row of a58caa59's table of failures. The one new state is a write that is acknowledged while its coordinator holds it as uncommitted. That matters only where the coordinator is the last to have it. Two cases were weaker than that release, and both are mended.
+
+| case | what happened | now |
+| --- | --- | --- |
+| Both peers are destroyed before the coordinator hears from either. It syncs, and at any later time loses power. | It dropped the entry as uncommitted, though the manual gives up only writes that the destroyed replicas alone held. | A refounding that lacks a peer's disk waits until every disk has committed the end of its own log. The entries keep their first stamps, or the replica would seem to have outlived the loss. |
+| Only the coordinator has `sync = "always"`, as while a cluster takes that up. | Its peers vouched, and so no disk had the write. | It asks for no vouches. |
+
+If all three keep their disks and lose power, such an entry is still dropped. It is then one of the group's last writes, which the manual gives up. Keeping it would only add possible dependents of lost writes.
+
+These were read, and found sound: a fence or a move between the two vouches, a bar that reaches one replica first, a late stamp that the coordinator gives the entry afterwards, a checkpoint while it is uncommitted, and plain reads, polls and decisions at the coordinator, which all wait for a peer's report.
