@@ -2,6 +2,9 @@ package socket
 
 import "time"
 
+// RenewEvery gives Conn.Renew several chances before BBR would hold a stream back.
+const RenewEvery = 2 * time.Second
+
 // Progress is what TCP has done with a connection's output, in bytes.
 type Progress struct {
 	// Delivered is what the other end's system has, even behind a lost packet.

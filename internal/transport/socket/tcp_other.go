@@ -35,3 +35,6 @@ func (c *Conn) hungUp() bool { return false }
 
 // QuickAck does nothing here.
 func (*Conn) QuickAck() {}
+
+// Renew does nothing here either.
+func (*Conn) Renew() bool { return false }

@@ -129,6 +129,20 @@ func (t *Trunk) tickPacer(now time.Duration) {
 	}
 }
 
+// renewLanes keeps TCP from holding back a stream that keeps up. A recovery sees to its own lanes.
+func (t *Trunk) renewLanes(now time.Duration) {
+	p := &t.path
+	if now-p.renewedAt < socket.RenewEvery || now < p.reserveUntil {
+		return
+	}
+	for _, l := range t.lanes {
+		if l.wroteAt > p.renewedAt && l.usable() {
+			l.conn.Renew()
+		}
+	}
+	p.renewedAt = now
+}
+
 // leaveThrottledLanes moves chunks off the lanes that TCP holds to a few packets. It
 // does so after a loss, and BBR does every ten seconds, to measure the round trip.
 func (t *Trunk) leaveThrottledLanes(now time.Duration) {
