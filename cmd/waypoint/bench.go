@@ -108,7 +108,7 @@ func (c *benchLoad) target(ctx context.Context) (bench.Target, error) {
 		case c.Unpipelined:
 			return &driver.Unpipelined{Access: t.Access, Direct: c.Routing == "direct"}, nil
 		}
-		return &driver.Waypoint{Access: t.Access, Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
+		return &driver.Waypoint{Access: t.Access, Direct: c.Routing == "direct", Trace: c.Trace > 0, Timeout: c.Timeout}, nil
 	}
 	t.FewThreads = len(c.Generators) > 1 && len(c.Near) > 0 && c.Store != "valkey" && !c.Unpipelined
 	switch c.Store {

@@ -24,8 +24,8 @@ type arrival struct {
 	kind   sessionKind
 	id     uint64
 	region *region
-	due    time.Time
-	packed []byte // a guest's handoff
+	due    time.Time // or when a guest came
+	packed []byte    // a guest's handoff
 }
 
 // arrive starts sessions as a Poisson process. A session is told when it was

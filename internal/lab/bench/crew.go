@@ -61,11 +61,11 @@ func (g *generator) assign(a arrival) bool {
 
 // welcome goes on with some packed handoffs. They are under way, so none is shed.
 func (g *generator) welcome(r *region, handoffs []byte) {
-	c := &g.crew
+	c, came := &g.crew, time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for packed, rest, ok := cutHandoff(handoffs); ok; packed, rest, ok = cutHandoff(rest) {
-		c.line, c.sessions = append(c.line, arrival{kind: guestSession, region: r, packed: packed}), c.sessions+1
+		c.line, c.sessions = append(c.line, arrival{kind: guestSession, region: r, due: came, packed: packed}), c.sessions+1
 	}
 	g.callWorker()
 }
@@ -102,7 +102,7 @@ func (w *worker) work() {
 	}
 	for a, ok := w.take(nil); ok; a, ok = w.take(&a) {
 		if a.kind == guestSession {
-			w.takeOver(a.region, a.packed)
+			w.takeOver(a)
 			continue
 		}
 		w.restart(a.region, a.id)

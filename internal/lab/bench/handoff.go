@@ -71,20 +71,20 @@ func (g *generator) post(l *link, h handoff) {
 }
 
 // takeOver goes on with what was handed over.
-func (w *worker) takeOver(r *region, packed []byte) {
-	s := &w.session
+func (w *worker) takeOver(guest arrival) {
+	s, r := &w.session, guest.region
 	w.trip.Hops = w.route[:0]
 	brought := carried{Past: s.Past}
 	h := handoff{Trip: &w.trip, Carried: &brought}
 	switch {
-	case !h.unpack(packed):
+	case !h.unpack(guest.packed):
 		w.g.fail(errors.New("a handoff is damaged; do all generators run one build?"))
 	case h.Probe != "":
 		s.restart(r, uint64(h.Due.UnixNano()))
 		s.watch(h.Probe, h.Due, report.VisibleFar)
 	default:
 		s.restart(r, h.Seed)
-		s.carried = brought
+		s.carried, s.tracing.away = brought, guest.due.Sub(h.Due)
 		w.trip.travel(s, h.Due)
 	}
 }

@@ -36,18 +36,19 @@ type carried struct {
 // session makes checked, timed and retried calls, one at a time.
 type session struct {
 	carried
-	g      *generator
-	meter  *meter
-	rng    *rand.Rand
-	source rand.PCG
-	region *region
-	entry  int
-	queued time.Duration // charged to the next call
-	reads  []truth.Read
-	keys   []string
-	text   []byte // holds the keys of reads
-	value  []byte // of the last write
-	inCall driver.Session
+	g       *generator
+	meter   *meter
+	rng     *rand.Rand
+	source  rand.PCG
+	region  *region
+	entry   int
+	queued  time.Duration // charged to the next call
+	reads   []truth.Read
+	keys    []string
+	text    []byte // holds the keys of reads
+	value   []byte // of the last write
+	inCall  driver.Session
+	tracing tracing
 }
 
 func (g *generator) newSession(r *region, seed uint64) *session {
@@ -64,7 +65,7 @@ func (s *session) restart(r *region, seed uint64) {
 	}
 	s.meter = s.g.meter
 	s.carried, s.region, s.queued = carried{Token: driver.NewToken, Past: s.Past[:0]}, r, 0
-	s.entry = s.rng.IntN(len(r.entries))
+	s.entry, s.tracing = s.rng.IntN(len(r.entries)), tracing{}
 	s.clearReads()
 }
 
@@ -112,7 +113,11 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 		s.keys = append(s.keys, r.Key)
 	}
 	var values [][]byte
-	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) (err error) {
+	kind := "read"
+	if snapshot {
+		kind = "snapshot"
+	}
+	end, took, err := s.call(kind, len(s.keys), func(ctx context.Context, c driver.Cache, call *driver.Session) (err error) {
 		values, err = c.Get(ctx, call, s.keys, snapshot)
 		return err
 	})
@@ -149,7 +154,7 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 		s.value = encode(s.value, key, truth.DrawSize(s.rng, s.g.cfg.ValueSize), s.rng.Uint64())
 		value = s.value
 	}
-	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) error {
+	end, took, err := s.call("write", 1, func(ctx context.Context, c driver.Cache, call *driver.Session) error {
 		return c.Put(ctx, call, key, value, ttl)
 	})
 	if errors.Is(err, driver.ErrTurnedAway) {
@@ -164,7 +169,7 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 }
 
 // call tries op until it succeeds or the timeout passes.
-func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) error) (end time.Time, took time.Duration, err error) {
+func (s *session) call(kind string, keys int, op func(context.Context, driver.Cache, *driver.Session) error) (end time.Time, took time.Duration, err error) {
 	start := s.g.now()
 	ctx := context.Background() // drivers bound each attempt, for less than a deadline costs
 	for pause := firstRetryPause; ; pause = min(2*pause, longestRetryPause) {
@@ -193,6 +198,9 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 	end = s.g.now()
 	took, s.queued = end.Sub(start)+s.queued, 0
 	s.CacheTime += took
+	if s.tracing.left > 0 {
+		s.traceCall(kind, keys, start, end, took)
+	}
 	return end, took, err
 }
 

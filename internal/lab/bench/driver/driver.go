@@ -39,6 +39,9 @@ type Session struct {
 	Token string
 	// Refusals counts those that a client met and retried by itself.
 	Refusals int
+	// TokenWait and Resent are those of the last call, if the driver traces.
+	TokenWait time.Duration
+	Resent    int
 
 	// The Go client's session and a context that carries it, used again by each call.
 	client  client.Session

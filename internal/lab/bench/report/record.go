@@ -151,6 +151,8 @@ type Record struct {
 	Notes   Notes             `json:"notes"`
 	Crowd   *Crowd            `json:"crowd,omitempty"`
 	Verdict *Verdict          `json:"verify,omitempty"`
+	// Calls are those of the bookings that one generator traced. A merge leaves them out.
+	Calls []Call `json:"calls,omitempty"`
 }
 
 // AddOutsideFaults notes faults of which only the time is known.
