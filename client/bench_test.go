@@ -73,6 +73,8 @@ func answerCanned(socket net.Conn) {
 			switch token := tokens[turn%len(tokens)]; string(args[0]) {
 			case "WP.GET", "WP.ROWS":
 				out = resp.AppendCommand(out, token, value)
+			case "WP.EACH":
+				out = resp.AppendCommand(out, token, value, value, value, value)
 			case "TIME":
 				out = resp.AppendCommand(out, "1", "0")
 			case "PING":

@@ -60,8 +60,8 @@ func (g *generator) assign(a arrival) bool {
 }
 
 // welcome goes on with some packed handoffs. They are under way, so none is shed.
-func (g *generator) welcome(r *region, handoffs []byte) {
-	c, came := &g.crew, time.Now()
+func (g *generator) welcome(r *region, handoffs []byte, came time.Time) {
+	c := &g.crew
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for packed, rest, ok := cutHandoff(handoffs); ok; packed, rest, ok = cutHandoff(rest) {

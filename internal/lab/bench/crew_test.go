@@ -50,7 +50,7 @@ func TestGuestsThatEndAtOnceNeedNoGoroutinesOfTheirOwn(t *testing.T) {
 		packed = h.pack(packed)
 	}
 	before := runtime.NumGoroutine()
-	g.welcome(&region{entries: []driver.Cache{gate}}, packed)
+	g.welcome(&region{entries: []driver.Cache{gate}}, packed, time.Now())
 	g.crew.dismiss()
 	if made, ended := gate.most.Load()-int64(before), g.meter.record.Outside.TurnedAwayBookings; made > guests/10 || ended != guests {
 		t.Errorf("%d goroutines for %d guests, of which %d ended", made, guests, ended)

@@ -49,7 +49,7 @@ type handoff struct {
 
 func (g *generator) handOver(to *region, h handoff) {
 	if to.link == nil {
-		g.welcome(to, h.pack(nil))
+		g.welcome(to, h.pack(nil), time.Now())
 		return
 	}
 	g.post(to.link, h)
@@ -98,8 +98,8 @@ const (
 
 // link carries handoffs to another generator.
 type link struct {
-	// gather is the pause after each write.
-	gather time.Duration
+	// near says that it leads to a neighbour.
+	near   bool
 	posted chan struct{}
 
 	mu    sync.Mutex
@@ -143,7 +143,7 @@ func (g *generator) openExchange() (*exchange, error) {
 	rank := slices.Index(g.own[0].generators, g.cfg.Index)
 	for _, r := range g.regions {
 		if r.entries == nil {
-			r.link = x.openLink(r.generators, rank, 0)
+			r.link = x.openLink(r.generators, rank, false)
 		}
 	}
 	if g.cfg.Roam {
@@ -155,8 +155,8 @@ func (g *generator) openExchange() (*exchange, error) {
 
 // openLink sends to the one of some generators that has a rank, and to the next if that
 // one is gone once the load has begun.
-func (x *exchange) openLink(generators []int, rank int, gather time.Duration) *link {
-	l := &link{gather: gather, posted: make(chan struct{}, 1)}
+func (x *exchange) openLink(generators []int, rank int, near bool) *link {
+	l := &link{near: near, posted: make(chan struct{}, 1)}
 	x.links = append(x.links, l)
 	x.sending.Go(func() {
 		for x.send(l, x.g.cfg.Generators[generators[rank%len(generators)]].Addr) != nil && sleep(x.ctx, redialPause) {
@@ -177,7 +177,7 @@ func (x *exchange) send(l *link, addr string) error {
 	defer conn.Close()
 	defer context.AfterFunc(x.ctx, func() { conn.Close() })()
 	enc := gob.NewEncoder(conn)
-	if err := enc.Encode(x.g.setup); err != nil {
+	if err := errors.Join(enc.Encode(x.g.setup), enc.Encode(l.near)); err != nil {
 		return err
 	}
 	var batch []byte
@@ -188,14 +188,15 @@ func (x *exchange) send(l *link, addr string) error {
 				x.g.meter.count(time.Now(), report.Counts{LostHandoffs: int64(count)})
 				return err
 			}
-			time.Sleep(l.gather)
-			continue
 		}
 		if closing {
 			return nil
 		}
 		select {
 		case <-l.posted:
+			if l.near {
+				time.Sleep(roamTurn)
+			}
 		case <-x.closing:
 			closing = true
 		}
@@ -217,7 +218,8 @@ func (x *exchange) receive(conn net.Conn) {
 	defer context.AfterFunc(x.ctx, func() { conn.Close() })()
 	g, dec := x.g, gob.NewDecoder(bufio.NewReaderSize(conn, linkBuffer))
 	var theirs report.Setup
-	if dec.Decode(&theirs) != nil {
+	var near bool
+	if dec.Decode(&theirs) != nil || dec.Decode(&near) != nil {
 		return
 	}
 	if theirs != g.setup {
@@ -229,7 +231,11 @@ func (x *exchange) receive(conn net.Conn) {
 		if dec.Decode(&batch) != nil {
 			return
 		}
-		g.welcome(g.own[0], batch)
+		if near {
+			g.welcomeWhenDue(batch)
+		} else {
+			g.welcome(g.own[0], batch, time.Now())
+		}
 	}
 }
 

@@ -17,21 +17,23 @@ type parcel struct {
 	damaged bool
 }
 
+const lengthBytes = 4
+
 // pack appends the handoff, behind its length.
 func (h *handoff) pack(dst []byte) []byte {
 	p := parcel{data: append(dst, 0, 0, 0, 0)}
 	h.walk(&p)
-	binary.LittleEndian.PutUint32(p.data[len(dst):], uint32(len(p.data)-len(dst)-4))
+	binary.LittleEndian.PutUint32(p.data[len(dst):], uint32(len(p.data)-len(dst)-lengthBytes))
 	return p.data
 }
 
 // cutHandoff splits the first of some packed handoffs from the rest.
 func cutHandoff(data []byte) (first, rest []byte, whole bool) {
-	if len(data) < 4 || uint64(len(data)-4) < uint64(binary.LittleEndian.Uint32(data)) {
+	if len(data) < lengthBytes || uint64(len(data)-lengthBytes) < uint64(binary.LittleEndian.Uint32(data)) {
 		return nil, data, false
 	}
-	end := 4 + int(binary.LittleEndian.Uint32(data))
-	return data[4:end:end], data[end:], true
+	end := lengthBytes + int(binary.LittleEndian.Uint32(data))
+	return data[lengthBytes:end:end], data[end:], true
 }
 
 // unpack fills the handoff, and what it points to, and reports whether the bytes were sound.
@@ -39,6 +41,13 @@ func (h *handoff) unpack(data []byte) bool {
 	p := parcel{data: data, reading: true}
 	h.walk(&p)
 	return !p.damaged && len(p.data) == 0
+}
+
+// dueOf returns the Due of a packed handoff.
+func dueOf(data []byte) (due time.Time) {
+	p := parcel{data: data, reading: true}
+	p.time(&due)
+	return due
 }
 
 func (h *handoff) walk(p *parcel) {

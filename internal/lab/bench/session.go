@@ -172,6 +172,9 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 func (s *session) call(kind string, keys int, op func(context.Context, driver.Cache, *driver.Session) error) (end time.Time, took time.Duration, err error) {
 	start := s.g.now()
 	ctx := context.Background() // drivers bound each attempt, for less than a deadline costs
+	if s.tracing.left > 0 {
+		ctx = driver.Traced(ctx, &s.inCall)
+	}
 	for pause := firstRetryPause; ; pause = min(2*pause, longestRetryPause) {
 		s.inCall.Token, s.inCall.Refusals = s.Token, 0
 		err = op(ctx, s.region.entries[s.entry], &s.inCall)

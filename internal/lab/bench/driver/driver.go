@@ -39,7 +39,7 @@ type Session struct {
 	Token string
 	// Refusals counts those that a client met and retried by itself.
 	Refusals int
-	// TokenWait and Resent are those of the last call, if the driver traces.
+	// TokenWait and Resent are those of the last call that was Traced.
 	TokenWait time.Duration
 	Resent    int
 
