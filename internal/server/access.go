@@ -70,6 +70,9 @@ func authorizeQueued(user *access.User, queue []queued) error {
 
 func authorizeUse(user *access.User, keys [][]byte, reading, writing bool) error {
 	for _, key := range keys {
+		if channel, isMessage := channelOf(key); isMessage {
+			key = channel
+		}
 		if reading && !user.Read.Cover(key) {
 			return fmt.Errorf("NOPERM User %s has no permissions to read the %s key", user.Name, quote(key))
 		}

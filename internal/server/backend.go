@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/feed"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/usual"
@@ -24,9 +25,11 @@ type Backend interface {
 	LoadRest(writes int) time.Duration
 	Send(*socket.Conn)
 
-	// Watches.
+	// Watches, subscriptions and tracking.
 	Watch(*host.Watch) error
 	Unwatch(*host.Watch)
+	Listen([]*feed.Interest, func([]feed.News)) token.Token
+	Drop(...*feed.Interest)
 
 	// Tokens and time.
 	Admit(*token.Token) error

@@ -124,7 +124,8 @@ func (c *plainSession) holdTransaction(o *oneTag) error {
 	return c.holdDecision(o.keys[0], command)
 }
 
-func (c *plainSession) execDecision(o *oneTag, w *watched) error {
+func (c *plainSession) execDecision(m *multi, w *watched) error {
+	o := &m.oneTag
 	w = cmp.Or(w, &watched{})
 	command, err := keycmd.EncodeTransaction(nil, o.commands)
 	if err = cmp.Or(authorizeUse(c.user.Load(), o.keys, true, true), err); err != nil {
@@ -134,5 +135,5 @@ func (c *plainSession) execDecision(o *oneTag, w *watched) error {
 		c.answer(keycmd.Reply{}.NullArray())
 		return nil
 	}
-	return c.decide(o.keys, command, w.conditions, c.answer)
+	return c.decide(o.keys, command, w.conditions, c.answerAround(m.queue))
 }

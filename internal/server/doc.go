@@ -15,6 +15,7 @@
 //
 //	WP.* commands            causal, localread, atomic, fill, ticket, messageid, barrier, dump
 //	watches                  listen
+//	channels and tracking    publish, subscribe, tracking; audience and ear for their pushes
 //	plain commands           plain, plaintoken, expire, multi, writeplan, scan; held, heldreads and heldwrites for runs
 //	decisions, other types   onekey, helddecisions, decidedmulti, scripts, djangoincr, homes
 //	commands without keys    handshake, cluster, info, describe, slowlog, clientlist, region

@@ -24,6 +24,10 @@ func (c *conn) ok([][]byte) error {
 }
 
 func (c *conn) ping(args [][]byte) error {
+	if c.subscribedInRESP2() && len(args) <= 2 {
+		c.out = resp.AppendBulk(resp.AppendBulk(resp.AppendArray(c.out, 2), "pong"), slices.Concat(args[1:]...))
+		return nil
+	}
 	switch len(args) {
 	case 1:
 		c.out = resp.AppendSimple(c.out, "PONG")
@@ -59,6 +63,7 @@ func (c *conn) quit([][]byte) error {
 }
 
 func (c *conn) reset([][]byte) error {
+	c.leaveAudience()
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
 	c.multi, c.watched, c.order.wroteUpTo, c.ownReplicas, c.exact = nil, nil, 0, false, nil
 	c.logOut()
@@ -120,6 +125,11 @@ func (c *conn) hello(args [][]byte) (err error) {
 		return errNoAuth
 	} else if err := c.setName(name); err != nil {
 		return err
+	}
+	if c.ear != nil && version != c.version {
+		if err := c.changeEarsVersion(version); err != nil {
+			return err
+		}
 	}
 	c.version = version
 	c.relist()
@@ -184,12 +194,10 @@ func (c *conn) client(args [][]byte) error {
 	case is(sub, "CAPA") && n > 0:
 		c.tokens.Labels = c.tokens.Labels || slices.ContainsFunc(args[2:], func(name []byte) bool { return is(name, "LABELS") })
 		return c.ok(nil)
-	// Under OPTIN nothing is tracked until CLIENT CACHING, and that is refused.
-	case is(sub, "TRACKING") && (n == 1 && is(args[2], "OFF") || n == 2 && is(args[2], "ON") && is(args[3], "OPTIN")):
-		return c.ok(nil)
-	case is(sub, "TRACKING"), is(sub, "CACHING"):
-		c.cachesReads = true
-		return refusal("client-side caching", noTracking)
+	case is(sub, "TRACKING") && n > 0:
+		return c.clientTracking(args[2:])
+	case is(sub, "CACHING") && n == 1:
+		return c.clientCaching(args[2])
 	default:
 		return unknownSubcommand(args)
 	}

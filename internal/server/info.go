@@ -131,6 +131,9 @@ func bit(b bool) int {
 
 // config answers CONFIG GET for the settings that tools ask about.
 func (c *conn) config(args [][]byte) error {
+	if is(args[1], "SET") && len(args) == 4 && is(args[2], "notify-keyspace-events") {
+		return c.setKeyEvents(args[3])
+	}
 	if !is(args[1], "GET") || len(args) < 3 {
 		return refusal("CONFIG "+quote(args[1]), "settings come from flags, the environment and the configuration file")
 	}
@@ -142,7 +145,7 @@ func (c *conn) config(args [][]byte) error {
 		}
 		for _, setting := range [][2]string{
 			{"appendonly", "yes"}, {"databases", "1"}, {"maxclients", strconv.Itoa(c.server.MaxClients())},
-			{"maxmemory", strconv.FormatInt(c.host.MemoryLimit(), 10)}, {"save", ""}, {"timeout", "0"},
+			{"maxmemory", strconv.FormatInt(c.host.MemoryLimit(), 10)}, {"notify-keyspace-events", keyEvents}, {"save", ""}, {"timeout", "0"},
 			{"slowlog-log-slower-than", strconv.FormatInt(slowAfter.Microseconds(), 10)}, {"slowlog-max-len", strconv.Itoa(slowEntries)},
 		} {
 			if matches([]byte(setting[0])) && !slices.Contains(fields, any(setting[0])) {

@@ -26,6 +26,8 @@ type multi struct {
 	// decides says that it must run as oneTag has it.
 	decides bool
 	oneTag  oneTag
+	// publishes says that it has messages, which oneTag leaves out.
+	publishes bool
 	// spoilt says that a command was refused, so that EXEC must do nothing.
 	spoilt bool
 }
@@ -95,7 +97,11 @@ func (c *plainSession) discard([][]byte) error {
 // enqueue takes a command in place of its handler, while a transaction is open.
 func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 	m := c.multi
-	q, err := cmd.queued(args)
+	read := cmd.queued
+	if cmd.flags&publishes != 0 {
+		read = c.queuePublish
+	}
+	q, err := read(args)
 	if err != nil {
 		return err
 	}
@@ -110,7 +116,11 @@ func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 	if err := checkKeys(keysOf(q.changes)); err != nil {
 		return err
 	}
-	m.oneTag.add(keysOf(q.changes), func() ([]byte, error) { return c.server.encodeAny(args) })
+	if q.publishes() {
+		m.publishes = true
+	} else {
+		m.oneTag.add(keysOf(q.changes), func() ([]byte, error) { return c.server.encodeAny(args) })
+	}
 	m.decides = m.decides || q.verb == decideVerb || len(m.queue) > 0 && q.verb.onlyReads() != m.queue[0].verb.onlyReads()
 	if m.decides && m.oneTag.obstacle != nil {
 		return m.oneTag.obstacle
@@ -194,7 +204,7 @@ func (c *plainSession) exec([][]byte) error {
 	}
 	c.multi, c.watched = nil, nil
 	err := authorizeQueued(c.user.Load(), m.queue)
-	if !m.decides || w != nil {
+	if !m.decides || w != nil || m.publishes {
 		c.runHeld()
 	}
 	switch {
@@ -202,15 +212,15 @@ func (c *plainSession) exec([][]byte) error {
 		return errAborted
 	case err != nil:
 		return err
-	case m.decides && w == nil:
+	case m.decides && w == nil && !m.publishes:
 		return c.holdTransaction(&m.oneTag)
 	case m.decides:
-		err = c.execDecision(&m.oneTag, w)
+		err = c.execDecision(m, w)
 	case len(m.queue) > 0 && m.queue[0].verb.onlyReads():
 		return c.execReads(m.queue)
 	default:
 		if err = c.execWrites(m.queue); errors.Is(err, errRetimesDecided) && m.oneTag.obstacle == nil {
-			err = c.execDecision(&m.oneTag, nil)
+			err = c.execDecision(m, nil)
 		}
 	}
 	if err != nil {
@@ -307,6 +317,8 @@ func (c *plainSession) answerWrite(q *queued, count int64, err error) {
 	switch {
 	case err != nil:
 		c.fail(c.plainWriteFailure(err).Error())
+	case q.publishes():
+		c.out = resp.AppendInt(c.out, c.server.audience.count(q.changes[0].Key))
 	case q.verb == setVerb:
 		c.out = resp.AppendOK(c.out)
 	default:
@@ -322,7 +334,7 @@ func (c *plainSession) execReads(queue []queued) error {
 	switch {
 	case !slices.ContainsFunc(queue, func(q queued) bool { return q.verb == readVerb }):
 		return c.inspect(keys, func(results []gateway.Result) { c.answerQueued(queue, results, keyspace.MaxReadBytes) })
-	case c.cachesReads:
+	case c.untracked:
 		return refusal("client-side caching", noTracking)
 	}
 	return c.withValuesInRoom(keys, func(results []gateway.Result, room int) int { return c.answerQueued(queue, results, room) })

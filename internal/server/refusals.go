@@ -10,10 +10,9 @@ const (
 	twoKeys         = "write it as a script on keys of one hash tag"
 	onlyKeyCommands = "a transaction takes only commands on keys; pipeline others without it"
 	noFunctions     = "servers keep no libraries; use EVAL"
-	noMessages      = "this is a cache, and carries no messages"
 	noFlush         = "no instant divides earlier writes from later ones in every region; put the keys in a group and invalidate that, as in docs/use/database.md"
 	noWait          = "every write is already on 2 of 3 replicas when it is acknowledged"
-	noTracking      = "no invalidations are sent, so a client-side cache would go stale; turn it off (in rueidis, set DisableCache)"
+	noTracking      = "this connection's CLIENT TRACKING was refused, so its cache would go stale; connect again"
 )
 
 func refusal(what, why string) error { return fmt.Errorf("ERR %s is not supported: %s", what, why) }
@@ -26,7 +25,6 @@ func refusedCommands() (table []*command) {
 	}{
 		{twoKeys, 1, "copy smove lmove rpoplpush sunionstore sinterstore sdiffstore zunionstore zinterstore"},
 		{noFunctions, 0, "fcall fcall_ro function"},
-		{noMessages, 0, "publish spublish subscribe psubscribe ssubscribe"},
 		{noFlush, 0, "flushall flushdb"},
 		{noWait, 0, "wait"},
 	} {

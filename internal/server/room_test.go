@@ -37,14 +37,14 @@ var longReplies = map[string][]string{
 // shortReplies has the other commands. None answers with more than a few bytes for each argument, or a setting.
 var shortReplies = strings.Fields(`append auth cluster config dbsize decr decrby del delifeq discard exists expire expireat expiretime hdel
 	hello hexists hincrby hincrbyfloat hlen hmset hset hsetnx hstrlen incr incrby incrbyfloat info llen lpush lpushx lrem lset ltrim mset msetnx
-	holdall rename renamenx
+	holdall rename renamenx publish spublish subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe
 	persist pexpire pexpireat pexpiretime psetex pttl put quit readonly readwrite reset rpush rpushx sadd scard script select setex setnx
 	sismember slowlog smismember srem strlen time touch ttl type unlink unwatch watch zadd zcard zcount zincrby zmscore zrank zrem
 	zremrangebyrank zremrangebyscore zrevrank zscore wp.atomic wp.copied wp.del wp.fill wp.merge wp.pin wp.ready wp.region wp.retain wp.session
 	wp.set wp.stamp wp.sync wp.token wp.unordered wp.waits wp.watch`)
 
 // listings reserve by what the node holds; see TestLargeRepliesOfKeysAndGetExWaitForRoom. EXEC is under MULTI.
-var listings = []string{"keys", "scan", "client", "exec"}
+var listings = []string{"keys", "scan", "client", "exec", "pubsub"}
 
 func TestEveryCommandSaysHowLongItsReplyMayBe(t *testing.T) {
 	for name, cmd := range commands {

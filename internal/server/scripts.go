@@ -58,8 +58,11 @@ func (s *Server) encodeAny(args [][]byte) ([]byte, error) {
 		return nil, err
 	}
 	script, err := s.encodeScript(nil, args[0], slices.Concat(args[1:2], args[3+len(keys):]))
-	if err != nil || len(keys) <= 1 {
-		return script, err
+	if err != nil {
+		return nil, err
+	}
+	if keycmd.LetPublish(script); len(keys) <= 1 {
+		return script, nil
 	}
 	return keycmd.On(nil, keys, script)
 }
@@ -72,8 +75,7 @@ func (c *plainSession) eval(args [][]byte) error {
 		return err
 	case len(keys) == 0:
 		c.runHeld()
-		call := keycmd.Call{Command: command, Now: c.host.Now()}
-		return c.inRoom(func(room int) int { return c.answerOutcome(call, keycmd.State{}, room) })
+		return c.runKeyless(command)
 	case !keycmd.Writes(command):
 		if keys, err = keycmd.AddKeys(nil, keys...); err != nil {
 			return err

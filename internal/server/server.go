@@ -42,6 +42,7 @@ type Server struct {
 	unread   replies
 	unparsed halfSent
 	scripts  script.Library
+	audience audience
 	slow     slowLog
 	gate     overload.Gate
 	turns    turns
@@ -79,6 +80,7 @@ func New(cfg Config) *Server {
 		cfg: cfg, born: time.Now(), conns: map[*conn]struct{}{},
 		abandon: make(chan struct{}), attached: make(chan struct{}), pieces: make(chan *socket.Poller, piecesAtOnce),
 	}
+	s.audience.init()
 	s.vain.turn, s.crowd.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	for range piecesAtOnce {
 		s.pieces <- new(socket.Poller)

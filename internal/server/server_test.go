@@ -121,7 +121,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"MGET" + strings.Repeat(" k", 4097):          "-ERR 4097 keys are over the limit",
 		"SET k v NX XX":                              "-ERR syntax error",
 		"COPY j k":                                   "-ERR COPY is not supported: write it as a script",
-		"CLIENT TRACKING ON":                         "-ERR client-side caching is not supported",
+		"CLIENT TRACKING ON":                         "-ERR CLIENT TRACKING in RESP2 is not supported",
 		"no\r\n+OK":                                  `-ERR unknown command 'no\r\n+OK'`,
 	} {
 		c.Expect(command, want)

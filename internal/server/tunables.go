@@ -185,3 +185,13 @@ const (
 	// A run of held reads is one read.
 	_ = uint64(keyspace.MaxKeysPerGet - maxHeldKeys)
 )
+
+// Subscriptions and tracking.
+const (
+	// These are for one connection. Every shard of the region follows each pattern, and each prefix.
+	maxChannels, maxPatterns, maxTrackedPrefixes = 1 << 16, 1 << 10, 1 << 10
+	// maxTrackedKeys is for a node. A replica set then has the topics of about three such nodes, and room for their churn.
+	maxTrackedKeys = 1 << 16
+	// maxOwnTracked is how many of its writes a connection with NOLOOP is known by.
+	maxOwnTracked = 1 << 10
+)

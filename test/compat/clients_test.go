@@ -105,10 +105,7 @@ func rueidisClient(t *testing.T, addr string) {
 			want("OK")(c.Do(ctx, c.B().Setex().Key(key).Seconds(3600).Value(key).Build()).ToString())
 			want(key)(c.Do(ctx, c.B().Get().Key(key).Build()).ToString())
 		}
-		// Its local cache would never hear of a change, so using it must fail.
-		if value, err := c.DoCache(ctx, c.B().Get().Key(key).Cache(), time.Hour).ToString(); err == nil {
-			t.Errorf("DoCache gave %q", value)
-		}
+		want(key)(c.DoCache(ctx, c.B().Get().Key(key).Cache(), time.Hour).ToString())
 		want(1)(c.Do(ctx, c.B().Del().Key(key).Build()).AsInt64())
 		key += ":hold" // a new session's write would be concurrent with that delete
 		token, err := c.Do(ctx, c.B().Arbitrary("WP.SET").Keys(key).Args("held", "new", "ID", "*").Build()).ToString()

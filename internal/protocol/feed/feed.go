@@ -30,6 +30,7 @@
 //	a stream, and what it holds   stream, topics, log
 //	what feeds one                source and notes, follower
 //	who reads one                 session, watch and cursor
+//	what stock clients hear       interest, news
 //	timeouts and limits           tunables
 package feed
 
@@ -87,6 +88,8 @@ type Feed struct {
 	looped []looped
 
 	watches
+	interests
+	newsroom
 	counts Counts
 }
 
@@ -105,6 +108,8 @@ type Counts struct {
 	Published uint64 `json:"published"`
 	Events    uint64 `json:"events"`
 	Resets    uint64 `json:"resets"`
+	// Messages counts those of channels that the node has been given.
+	Messages uint64 `json:"messages"`
 }
 
 // Init readies a Feed.
@@ -186,6 +191,7 @@ func (f *Feed) Remap() {
 		}
 	}
 	f.checkScopes()
+	f.endInterests(errMissed, (*Interest).hasMoved)
 }
 
 // Tick does the work that time brings.
@@ -197,6 +203,7 @@ func (f *Feed) Tick() {
 		s.tick()
 	}
 	f.tickWatches()
+	f.tickInterests()
 }
 
 // Dirty reports whether Flush has work.
@@ -204,6 +211,9 @@ func (f *Feed) Dirty() bool { return len(f.due) > 0 || len(f.looped) > 0 }
 
 // Flush passes on all that can be.
 func (f *Feed) Flush() {
+	if !f.Dirty() && (f.heldBytes == 0 || f.shown == f.gateway.ShownEverywhere()) {
+		return
+	}
 	for f.Dirty() {
 		for i := 0; i < len(f.due); i++ {
 			f.due[i].flush()
@@ -214,6 +224,8 @@ func (f *Feed) Flush() {
 		}
 		f.looped = emptied(f.looped)
 	}
+	f.admitInterests()
+	f.releaseNews()
 }
 
 func emptied[T any](s []T) []T {

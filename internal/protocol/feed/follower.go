@@ -33,6 +33,8 @@ type follower struct {
 	drops, keeps []wire.Topic
 	// keepAt is when they are next told of all the topics.
 	keepAt stamp.Time
+	// hurries says that the next flush asks for the quickBeat.
+	hurries bool
 }
 
 // part is what one follower has of a topic.
@@ -126,7 +128,7 @@ func (fo *follower) begin() {
 		return
 	}
 	fo.session, fo.sent, fo.heard, fo.heardAt = s.rand.Uint64()|1, 0, 0, s.env.Mono
-	s.following[fo.session] = fo
+	s.following[fo.session], fo.hurries = fo, s.env.Mono < s.quickUntil
 	fo.wants, fo.drops, fo.resuming = append(fo.wants[:0], s.all...), nil, 0
 	for _, t := range s.all {
 		if p := &t.parts[fo.place]; p.begun {
@@ -167,7 +169,10 @@ func (fo *follower) flush() {
 		}
 		fo.ask(m)
 	}
-	fo.wants, fo.drops, fo.keeps = emptied(fo.wants), nil, nil
+	if fo.hurries {
+		fo.ask(&wire.Follow{Hub: hub, Quick: true})
+	}
+	fo.wants, fo.drops, fo.keeps, fo.hurries = emptied(fo.wants), nil, nil, false
 }
 
 // everything covers every position.
@@ -181,7 +186,7 @@ var everything = func() (p wire.Position) {
 
 // ask sends nothing between sessions, since the next one asks for every topic.
 func (fo *follower) ask(m *wire.Follow) {
-	if fo.node != 0 && len(m.Add)+len(m.Drop) > 0 {
+	if fo.node != 0 && (len(m.Add)+len(m.Drop) > 0 || m.Quick) {
 		m.Session, m.Seq, fo.sent = fo.session, fo.sent, fo.sent+1
 		fo.stream.send(fo.node, fo.shard, m)
 	}

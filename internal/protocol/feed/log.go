@@ -25,10 +25,10 @@ type batch struct {
 }
 
 func (l *log) add(changes *wire.Changes, now stamp.Time) *batch {
-	const batchBytes, changeBytes = 240, 32
+	const batchBytes, changeBytes = 240, 64
 	b := &batch{Changes: *changes, upTo: changes.At, loggedAt: now, bytes: batchBytes + len(changes.Token)}
 	for _, ch := range b.List {
-		b.bytes += changeBytes + len(ch.Key)
+		b.bytes += changeBytes + len(ch.Key) + len(ch.Message)
 	}
 	if b.upTo.Merge(&l.dropped); len(l.batches) > 0 {
 		b.upTo.Merge(&l.batches[len(l.batches)-1].upTo)
@@ -46,7 +46,9 @@ func (l *log) dropOldest() int {
 }
 
 // eventBytes is about the size of a change as a client gets it.
-func eventBytes(key, token string) int { return len(key) + len(token) + 48 }
+func eventBytes(ch *wire.KeyChange, token string) int {
+	return len(ch.Key) + len(ch.Message) + len(token) + 48
+}
 
 // replay returns, in order, the last change of each wanted key, unless a reader at from has heard of
 // it. That reader then lacks none after since, which is from unless the log falls short or they are too many.
@@ -61,7 +63,7 @@ func (l *log) replay(from *wire.Position, mostBytes int, wanted func(key string)
 		for _, ch := range b.List {
 			if wanted(ch.Key) && !met[ch.Key] {
 				if met[ch.Key] = true; !heard {
-					list, bytes = append(list, ch), bytes+eventBytes(ch.Key, b.Token)
+					list, bytes = append(list, ch), bytes+eventBytes(&ch, b.Token)
 				}
 			}
 		}

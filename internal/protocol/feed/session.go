@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // session is another stream's follower, as the stream that feeds it sees it. Both sides count
@@ -29,6 +30,7 @@ type session struct {
 	lastBatch  *batch
 	lastChange *wire.KeyChange
 	told       wire.Position
+	quickUntil stamp.Time
 }
 
 func everySession(*session) bool { return true }
@@ -71,7 +73,10 @@ func (s *stream) onFollow(from topology.NodeID, frame keyspace.Shard, m *wire.Fo
 	}
 	se, ask := s.sessions[i], *m
 	ask.Add, ask.Drop = slices.Clone(m.Add), slices.Clone(m.Drop)
-	se.heard, se.asks = se.heard+1, append(se.asks, &ask)
+	if se.heard, se.asks = se.heard+1, append(se.asks, &ask); m.Quick {
+		se.quickUntil = s.env.Mono + quickFor
+		s.hurry()
+	}
 	s.wake()
 	return true
 }
@@ -107,7 +112,7 @@ func (se *session) flush() bool {
 		se.asks[0], se.asks = nil, se.asks[1:]
 	}
 	m := &se.next
-	if len(se.seats) > 0 && (len(m.Begun) > 0 || s.through.View[s.home]/beat > se.told.View[s.home]/beat) {
+	if len(se.seats) > 0 && (len(m.Begun) > 0 || s.beats(&se.told, &s.through, se.quickUntil)) {
 		m.Through, se.told = s.through, s.through
 	} else if len(m.Changes)+len(m.Begun) == 0 {
 		return true

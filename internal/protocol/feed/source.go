@@ -55,6 +55,9 @@ func (s *source) Wants(key []byte) bool {
 }
 
 func (s *source) Entry(key []byte, due mvcc.Due, marks bool) {
+	if due.Lasts > s.env.Now+ownDeadlines && topicOf(&s.index, key, wantsSets) == nil {
+		return
+	}
 	n := &note{key: string(key), due: due, cause: byEntry}
 	if marks {
 		n.cause = byMark
@@ -66,7 +69,11 @@ func (s *source) Settled(key []byte) {
 	s.note(&note{key: string(key), due: mvcc.Due{View: s.store.Horizon}, cause: byStore})
 }
 
-func (s *source) Expired(key []byte) { s.note(&note{key: string(key), cause: byDeadline}) }
+func (s *source) Expired(key []byte) {
+	if !keyspace.IsMessage(key) {
+		s.note(&note{key: string(key), cause: byDeadline})
+	}
+}
 
 func (s *source) note(n *note) {
 	if s.notes.bytes <= maxNoteBytes { // beyond that, the next tick starts again
@@ -121,20 +128,23 @@ func (s *source) tick() {
 		s.unbegun, s.noted = nil, append(s.noted, s.unbegun...)
 	}
 	if to, whole, ok := replica.FeedPosition(); ok && s.step == nil && to.View.Covers(&s.through.View) {
-		local := to.View[s.home]
-		moves := len(s.noted) > 0 || local/beat > s.through.View[s.home]/beat
-		s.beginStep(to, whole && moves && replica.FeedMayGive(local))
+		moves := len(s.noted) > 0 || s.beats(&s.through, &to, s.quickUntil)
+		s.beginStep(to, whole && moves && replica.FeedMayGive(to.View[s.home]))
 	}
 }
 
 func (s *source) beginStep(to wire.Position, whole bool) {
-	var keys [][]byte
+	var keys, messages [][]byte
 	var causes map[string]cause
 	for n := s.notes.take(&to.View); n != nil; n = s.notes.take(&to.View) {
 		if causes == nil {
 			causes = map[string]cause{}
 		}
-		if causes[n.key] == 0 {
+		switch {
+		case causes[n.key] != 0:
+		case keyspace.IsMessage(n.key):
+			messages = append(messages, []byte(n.key))
+		default:
 			keys = append(keys, []byte(n.key))
 		}
 		causes[n.key] |= n.cause
@@ -142,16 +152,16 @@ func (s *source) beginStep(to wire.Position, whole bool) {
 			due.View[due.Origin] = due.Safe
 			s.note(n)
 		}
-		if len(keys) == stepKeys {
+		if len(causes) == stepKeys {
 			whole = false
 			break
 		}
 	}
-	if len(keys) == 0 && !whole {
+	if len(causes) == 0 && !whole {
 		return
 	}
 	st := &step{to: to, whole: whole, begins: len(s.noted), causes: causes}
-	for keys := range slices.Chunk(keys, readKeys) {
+	for _, keys := range slices.AppendSeq(slices.Collect(slices.Chunk(keys, readKeys)), slices.Chunk(messages, readMessages)) {
 		st.reads = append(st.reads, &gateway.Op{Keys: keys, Done: func(*gateway.Op) {
 			if st.open--; st.open == 0 {
 				s.wake()
@@ -212,7 +222,13 @@ func (s *source) publishRead(op *gateway.Op, st *step) {
 		if unchanged || !s.remember(key, read) {
 			continue
 		}
-		change := wire.KeyChange{Key: key}
+		change := wire.KeyChange{Key: key, Version: read.version}
+		if keyspace.IsMessage(key) {
+			if change.Message = string(result.Value); read.found {
+				changes.List = append(changes.List, change)
+			}
+			continue
+		}
 		ended := own.Version == read.version && own.Expires != 0 && own.Expires <= now
 		switch {
 		case read.found && read.expires != 0 && read.expires < now+ownDeadlines:

@@ -25,7 +25,7 @@ type streamName struct {
 	shard keyspace.Shard
 }
 
-// reader is a session or a watch.
+// reader is a session, a watch or an interest.
 type reader interface {
 	// take is given each change of the reader's topics, once for each topic that has it.
 	take(b *batch, ch *wire.KeyChange)
@@ -43,6 +43,9 @@ type stream struct {
 	all     []*topic
 	log     log
 	through wire.Position
+
+	// quickUntil is how long it keeps the quickBeat.
+	quickUntil stamp.Time
 
 	source    *source
 	followers []*follower
@@ -91,6 +94,27 @@ func (s *stream) wake() {
 	if !s.woken {
 		s.woken, s.due = true, append(s.due, s)
 	}
+}
+
+// hurry has the stream's position move at the quickBeat for a while.
+func (s *stream) hurry() {
+	if s.quickUntil-s.env.Mono > quickFor/2 {
+		return
+	}
+	s.quickUntil = s.env.Mono + quickFor
+	for _, fo := range s.followers {
+		fo.hurries = true
+	}
+	s.wake()
+}
+
+// beats reports whether a position has moved far enough to be told of, given how long its reader is in a hurry.
+func (f *Feed) beats(from, to *wire.Position, quickUntil stamp.Time) bool {
+	every := beat
+	if f.env.Mono < quickUntil {
+		every = quickBeat
+	}
+	return to.View[f.home]/every > from.View[f.home]/every
 }
 
 // lingersUntil returns how long a topic stays that is left now.
@@ -181,6 +205,9 @@ func (s *stream) publish(changes *wire.Changes) {
 	s.logBytes += b.bytes
 	for i := range b.List {
 		topicOf(&s.index, b.List[i].Key, func(t *topic) bool {
+			if t.Ends && b.List[i].Kind == wire.ChangeSet {
+				return false
+			}
 			for _, st := range t.readers {
 				st.reader.take(b, &b.List[i])
 			}

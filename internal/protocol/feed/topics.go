@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -42,33 +43,55 @@ func (st *seat) leave(until stamp.Time) {
 	t.readers[last], t.readers, t.until = nil, t.readers[:last], max(t.until, until)
 }
 
-// topics finds those that a key belongs to, with one lookup for each length of prefix.
+// topics finds those that a key belongs to.
 type topics struct {
-	keys, prefixes map[string]*topic
+	keys map[string]*topic
+	// A message belongs only to those of channels, and any other key to none of them.
+	prefixes, ends, channels prefixes
+}
+
+// prefixes takes one lookup for each length.
+type prefixes struct {
+	named map[string]*topic
 	// lengths are in order, and withLength counts the prefixes of each.
 	lengths    []int
 	withLength map[int]int
 }
 
+// kin returns those that a prefix is kept with.
+func (ts *topics) kin(name wire.Topic) *prefixes {
+	switch {
+	case name.Ends:
+		return &ts.ends
+	case keyspace.IsMessage(name.Name):
+		return &ts.channels
+	}
+	return &ts.prefixes
+}
+
 func (ts *topics) get(name wire.Topic) *topic {
 	if name.Prefix {
-		return ts.prefixes[name.Name]
+		return ts.kin(name).named[name.Name]
 	}
 	return ts.keys[name.Name]
 }
 
 func (ts *topics) add(t *topic) {
-	if ts.keys == nil {
-		ts.keys, ts.prefixes, ts.withLength = map[string]*topic{}, map[string]*topic{}, map[int]int{}
-	}
 	if !t.Prefix {
+		if ts.keys == nil {
+			ts.keys = map[string]*topic{}
+		}
 		ts.keys[t.Name] = t
 		return
 	}
-	ts.prefixes[t.Name] = t
-	ts.withLength[len(t.Name)]++
-	if at, has := slices.BinarySearch(ts.lengths, len(t.Name)); !has {
-		ts.lengths = slices.Insert(ts.lengths, at, len(t.Name))
+	ps := ts.kin(t.Topic)
+	if ps.named == nil {
+		ps.named, ps.withLength = map[string]*topic{}, map[int]int{}
+	}
+	ps.named[t.Name] = t
+	ps.withLength[len(t.Name)]++
+	if at, has := slices.BinarySearch(ps.lengths, len(t.Name)); !has {
+		ps.lengths = slices.Insert(ps.lengths, at, len(t.Name))
 	}
 }
 
@@ -77,22 +100,33 @@ func (ts *topics) remove(t *topic) {
 		delete(ts.keys, t.Name)
 		return
 	}
-	delete(ts.prefixes, t.Name)
-	if ts.withLength[len(t.Name)]--; ts.withLength[len(t.Name)] == 0 {
-		ts.lengths = slices.DeleteFunc(ts.lengths, func(n int) bool { return n == len(t.Name) })
+	ps := ts.kin(t.Topic)
+	delete(ps.named, t.Name)
+	if ps.withLength[len(t.Name)]--; ps.withLength[len(t.Name)] == 0 {
+		ps.lengths = slices.DeleteFunc(ps.lengths, func(n int) bool { return n == len(t.Name) })
 	}
 }
 
 // topicOf returns the first of a key's topics that found accepts, or nil.
 func topicOf[T string | []byte](ts *topics, key T, found func(*topic) bool) *topic {
+	if keyspace.IsMessage(key) {
+		return prefixOf(&ts.channels, key, found)
+	}
 	if t := ts.keys[string(key)]; t != nil && found(t) {
 		return t
 	}
-	for _, n := range ts.lengths {
+	if t := prefixOf(&ts.prefixes, key, found); t != nil {
+		return t
+	}
+	return prefixOf(&ts.ends, key, found)
+}
+
+func prefixOf[T string | []byte](ps *prefixes, key T, found func(*topic) bool) *topic {
+	for _, n := range ps.lengths {
 		if n > len(key) {
 			break
 		}
-		if t := ts.prefixes[string(key[:n])]; t != nil && found(t) {
+		if t := ps.named[string(key[:n])]; t != nil && found(t) {
 			return t
 		}
 	}
@@ -100,3 +134,5 @@ func topicOf[T string | []byte](ts *topics, key T, found func(*topic) bool) *top
 }
 
 func anyTopic(*topic) bool { return true }
+
+func wantsSets(t *topic) bool { return !t.Ends }

@@ -133,7 +133,7 @@ func (f *Feed) admit(w *Watch) error {
 	for _, t := range w.Topics {
 		if len(t.Name) > keyspace.MaxKeyBytes {
 			return errKeySize
-		} else if keyspace.Reserved([]byte(t.Name)) {
+		} else if keyspace.Reserved([]byte(t.Name)) || keyspace.IsMessage(t.Name) {
 			return errReserved
 		}
 		name, err := f.streamOf(t)
@@ -172,7 +172,8 @@ func (f *Feed) admit(w *Watch) error {
 }
 
 func meets(t wire.Topic, scope *topology.Scope) bool {
-	return strings.HasPrefix(t.Name, scope.Prefix) || t.Prefix && strings.HasPrefix(scope.Prefix, t.Name)
+	name := keyspace.Subject(t.Name)
+	return strings.HasPrefix(name, scope.Prefix) || t.Prefix && strings.HasPrefix(scope.Prefix, name)
 }
 
 // hasKeysOfItsOwn reports whether each region has, of those in a topic.
@@ -191,10 +192,18 @@ func (f *Feed) streamOf(t wire.Topic) (streamName, error) {
 			return streamName{}, fmt.Errorf("ERR keys that begin with %q are kept in %s, and can be watched only there", scope.Prefix, f.env.Map.Names(scope.Regions))
 		}
 	}
-	if t.Prefix {
-		return streamName{role: ofPrefixes}, nil
+	return f.regionsStreamOf(t), nil
+}
+
+// regionsStreamOf returns the stream that has those of a topic's keys which the region holds.
+func (f *Feed) regionsStreamOf(t wire.Topic) streamName {
+	name := []byte(t.Name)
+	// Only a channel's prefix has a zero, and so settles its scope. A hash tag then settles its shard.
+	ofOneShard := keyspace.IsMessage(name) && strings.Contains(keyspace.Subject(t.Name), "\x00{") && len(keyspace.Tag(name)) < len(name)
+	if t.Prefix && !ofOneShard {
+		return streamName{role: ofPrefixes}
 	}
-	return streamName{ofKeys, f.gateway.ShardOf([]byte(t.Name))}, nil
+	return streamName{ofKeys, f.gateway.ShardOf(name)}
 }
 
 func (f *Feed) checkScopes() {
@@ -246,7 +255,7 @@ func (f *Feed) tickWatches() {
 	})
 }
 
-// checkHistory ends every running watch once writes may have been destroyed.
+// checkHistory ends every running watch, and every interest, once writes may have been destroyed.
 func (f *Feed) checkHistory() {
 	if f.era != f.env.Era || f.restart != f.env.Restart {
 		f.era, f.restart = f.env.Era, f.env.Restart
@@ -254,6 +263,7 @@ func (f *Feed) checkHistory() {
 			w.end(errDisaster)
 			return true
 		})
+		f.endInterests(errMissed, anyInterest)
 	}
 }
 
@@ -324,7 +334,7 @@ func (w *Watch) missed() (missed []wire.Changes, ok bool) {
 	}
 	for _, changes := range missed {
 		for _, ch := range changes.List {
-			bytes += eventBytes(ch.Key, changes.Token)
+			bytes += eventBytes(&ch, changes.Token)
 		}
 	}
 	return missed, bytes <= MaxReplayBytes && !slices.ContainsFunc(missed, func(c wire.Changes) bool { return c.Era != f.era })

@@ -34,6 +34,8 @@ type handovers struct {
 	early []farAnswer
 	// shown is a past that every shard has been told of.
 	shown stamp.Vector
+	// forFeed is the last that ShowEverywhere has asked for.
+	forFeed *regionPoll
 }
 
 // regionPoll is one request for a poll.
@@ -43,6 +45,7 @@ type regionPoll struct {
 	after  []*Op
 	// announces is the past that it is to announce.
 	announces stamp.Vector
+	ended     bool
 }
 
 type slotted struct {
@@ -189,7 +192,7 @@ func (c *handover) next(g *Gateway) {
 }
 
 func (c *handover) end(g *Gateway, err error) error {
-	if err == nil {
+	if c.poll.ended = true; err == nil {
 		return nil
 	}
 	for op := range c.poll.waiting(g) {

@@ -7,15 +7,17 @@ import (
 )
 
 // notice is the feed's read of keys that may have changed. It is a new session's snapshot, at a
-// given view or a later one. It finds their versions, and none of their values.
+// given view or a later one. It finds their versions, and only messages' values.
 type notice struct {
 	get
 	least stamp.Vector
 }
 
-// Notice starts such a read of an Op's Keys.
+// Notice starts such a read of an Op's Keys, which are all messages' or none.
 func (g *Gateway) Notice(op *Op, least *stamp.Vector) {
-	op.Kind, op.MaxValue = noticing, 1
+	if op.Kind, op.MaxValue = noticing, 1; keyspace.IsMessage(op.Keys[0]) {
+		op.MaxValue = keyspace.MaxMessageBytes
+	}
 	if op.Err = g.Admit(&op.Token); op.Err != nil {
 		op.Done(op)
 		return
@@ -39,6 +41,25 @@ func (g *Gateway) TokenAt(view stamp.Vector) token.Token {
 	t.Visited, t.Values = 1<<g.home, g.knowsOfValues()
 	return t
 }
+
+// ShowEverywhere reports whether every plain read in the region shows a view's writes of other regions.
+// If not, it has a poll announce them, unless one is under way; see handover.go.
+func (g *Gateway) ShowEverywhere(view stamp.Vector) bool {
+	h := &g.handovers
+	g.env.Clamp(&view)
+	if view[g.home] = 0; h.shown.Covers(&view) {
+		return true
+	}
+	if _, awaits := g.env.Awaits(&view, g.local.Horizon); !awaits && (h.forFeed == nil || h.forFeed.ended) {
+		h.forFeed = h.nextPoll()
+		h.forFeed.announces.Merge(&view)
+		h.forFeed.announces.Merge(new(g.env.Floor()))
+	}
+	return false
+}
+
+// ShownEverywhere returns the view that ShowEverywhere is sure of.
+func (g *Gateway) ShownEverywhere() stamp.Vector { return g.handovers.shown }
 
 // ShardOf returns the shard that holds a key.
 func (g *Gateway) ShardOf(key []byte) keyspace.Shard { return g.shardOf(key) }

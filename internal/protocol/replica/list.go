@@ -30,7 +30,7 @@ func (s *versions) visitPage(position uint64, view *mvcc.View, visit func(hash u
 	keys, next := s.page(position, view) // which has copies of settled keys, since finding one may replace its record
 	met := map[string]bool{}
 	for _, key := range keys {
-		if !met[string(key)] && !keyspace.Reserved(key) {
+		if !met[string(key)] && !keyspace.Reserved(key) && !keyspace.IsMessage(key) {
 			met[string(key)] = true
 			hash := keyspace.Hash(key)
 			record, _ := s.ruled().Find(hash, key, view)

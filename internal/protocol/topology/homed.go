@@ -84,8 +84,11 @@ func (m *Map) Homed(rule Home) bool {
 
 func (rule *Home) declared() bool { return rule != nil && rule.Mode == Homed }
 
-// ruleFor returns the listed rule for a key that a set holds, or nil.
+// ruleFor returns the listed rule for a key that a set holds, or nil. A message has none.
 func ruleFor[Key string | []byte](h *Homes, set RegionSet, key Key) (best *Home) {
+	if keyspace.IsMessage(key) {
+		return nil
+	}
 	for i := range h.List {
 		rule := &h.List[i]
 		n := len(rule.Prefix)

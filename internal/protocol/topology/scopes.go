@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -20,8 +21,9 @@ type Scope struct {
 	Each bool `json:"each,omitempty"`
 }
 
-// Covers reports whether key has the prefix.
+// Covers reports whether a key, or the channel of a message's, has the prefix.
 func (s *Scope) Covers(key []byte) bool {
+	key = keyspace.Subject(key)
 	return len(key) >= len(s.Prefix) && string(key[:len(s.Prefix)]) == s.Prefix
 }
 

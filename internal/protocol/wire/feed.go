@@ -33,6 +33,8 @@ func (p *Position) Limit(o *Position) {
 type Topic struct {
 	Name   string
 	Prefix bool
+	// Ends says that only the deletes and expiries under a prefix are wanted.
+	Ends bool
 }
 
 // ChangeKind says what a change has left of its key.
@@ -52,6 +54,10 @@ func (k ChangeKind) String() string { return [changeKinds]string{"set", "del", "
 type KeyChange struct {
 	Key  string
 	Kind ChangeKind
+	// Version is that of the value, or of what has ended it.
+	Version stamp.Version
+	// Message is the value, if the key is a message's.
+	Message string
 }
 
 // Changes were found together. Token covers them, and whoever is at At has heard of them.
@@ -72,6 +78,8 @@ type Follow struct {
 	// Session names the follower's stream of these, and Seq counts them. With no Session, it only asks that Add be logged.
 	Session, Seq uint64
 	End          bool
+	// Quick asks for more frequent progress, for a while.
+	Quick bool
 	// Add are to be replayed from From, once the node has come as far as Have.
 	Add, Drop  []Topic
 	From, Have Position
@@ -114,12 +122,12 @@ func (c *codec) text(s *string, limit int) {
 }
 
 func (c *codec) topic(t *Topic) {
-	c.flags(&t.Prefix)
+	c.flags(&t.Prefix, &t.Ends)
 	c.text(&t.Name, keyspace.MaxKeyBytes)
 }
 
 func (m *Follow) walk(c *codec) {
-	c.flags(&m.Hub, &m.End)
+	c.flags(&m.Hub, &m.End, &m.Quick)
 	c.uint(&m.Session)
 	c.uint(&m.Seq)
 	for _, topics := range [...]*[]Topic{&m.Add, &m.Drop} {
@@ -145,8 +153,11 @@ func (m *Fed) walk(c *codec) {
 		c.text(&changes.Token, maxTokenBytes)
 		sized(c, &changes.List)
 		for j := range changes.List {
-			small(c, &changes.List[j].Kind, int(changeKinds))
-			c.text(&changes.List[j].Key, keyspace.MaxKeyBytes)
+			change := &changes.List[j]
+			small(c, &change.Kind, int(changeKinds))
+			c.text(&change.Key, keyspace.MaxKeyBytes)
+			c.version(&change.Version)
+			c.text(&change.Message, keyspace.MaxMessageBytes)
 		}
 	}
 	sized(c, &m.Begun)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/feed"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // Watch is a feed.Watch on its way through a Host. The Host owns its Ready.
@@ -22,6 +23,8 @@ type feeding struct {
 	// watchesDue have events, and eventsDue wakes keepFeeding for them.
 	watchesDue []*Watch
 	eventsDue  chan struct{}
+	// hearNews is given the node's news, as a Watch's Hear is given events.
+	hearNews func([]feed.News)
 }
 
 // Watch starts one.
@@ -42,8 +45,31 @@ func (h *Host) Watch(w *Watch) error {
 // Unwatch ends one.
 func (h *Host) Unwatch(w *Watch) { h.with(func() { h.node.Feed().Unwatch(&w.Watch) }) }
 
+// Listen starts some interests, as the feed's does. Every call must pass the same hear.
+func (h *Host) Listen(interests []*feed.Interest, hear func([]feed.News)) (reads token.Token) {
+	h.with(func() {
+		f := h.node.Feed()
+		if h.hearNews == nil {
+			h.hearNews, f.NewsReady = hear, func() { signal(h.eventsDue) }
+		}
+		reads = f.Listen(interests)
+	})
+	return reads
+}
+
+// Drop ends some.
+func (h *Host) Drop(interests ...*feed.Interest) {
+	h.with(func() {
+		for _, in := range interests {
+			h.node.Feed().Drop(in)
+		}
+	})
+}
+
 func (h *Host) keepFeeding(ctx context.Context) {
 	var due []*Watch
+	var news []feed.News
+	var hearNews func([]feed.News)
 	for {
 		select {
 		case <-h.eventsDue:
@@ -56,6 +82,7 @@ func (h *Host) keepFeeding(ctx context.Context) {
 			}
 			if !h.stopped {
 				due, h.watchesDue = h.watchesDue, due
+				news, hearNews = h.node.Feed().TakeNews(news), h.hearNews
 			}
 			for _, w := range due {
 				w.events, w.err = w.Take(w.events)
@@ -64,6 +91,9 @@ func (h *Host) keepFeeding(ctx context.Context) {
 		for _, w := range due {
 			w.Hear(w.events, w.err)
 		}
-		due = emptied(due)
+		if len(news) > 0 {
+			hearNews(news)
+		}
+		due, news = emptied(due), emptied(news)
 	}
 }

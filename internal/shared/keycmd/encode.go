@@ -15,6 +15,7 @@ const (
 	codeScript
 	codeReadOnlyScript
 	codeOn
+	codePublishingScript
 )
 
 // ErrLargeCommand refuses one of over MaxCommandBytes.

@@ -4,7 +4,7 @@
 // those bytes, the key's State and the time to a Runner, and gets the next State and a
 // Reply. The same inputs always give the same outputs.
 //
-//	commands and their bytes   table, encode, transaction, script, kin
+//	commands and their bytes   table, encode, transaction, script, kin, publish
 //	several keys               several
 //	replies                    reply
 //	any type                   keys, lifetime
@@ -130,6 +130,8 @@ type Runner struct {
 	// sources has the call's different scripts, and preparing is the work to compile them and set them up.
 	sources   [][]byte
 	preparing int
+	// messages are those of the script that is running.
+	messages Reply
 }
 
 // Run appends the command's reply to dst, and returns the key's next state; Effects has those of any others. A failure is
@@ -173,7 +175,7 @@ func (r *Runner) runOne(command []byte) {
 		r.transaction(command[1:])
 		return
 	case RunsScript(command):
-		r.script(keys, command[1:], command[0] == codeReadOnlyScript)
+		r.script(keys, command[1:], command[0])
 		return
 	}
 	spec, args := decode(command, r.words[:0])

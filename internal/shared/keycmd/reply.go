@@ -26,6 +26,8 @@ const (
 	// kindPairs is an array of kindPair, each before two elements. RESP2 makes it flat.
 	kindPairs = 'P'
 	kindPair  = 'p'
+	// kindMessage comes before whether a channel is sharded, its name, a message for it, and then a reply; see publish.go.
+	kindMessage = 0xfe
 )
 
 // Status appends a status such as OK, which has no line break.
@@ -69,7 +71,7 @@ func (r Reply) header(kind byte, n int) Reply { return binary.AppendVarint(appen
 func (r Reply) next() (kind byte, text []byte, n int64, rest Reply) {
 	end := 1
 	switch r[0] {
-	case kindNull, kindNullArray, kindPair:
+	case kindNull, kindNullArray, kindPair, kindMessage:
 	case kindStatus, kindError, kindBulk, kindDouble:
 		text, end = itemAt(r, 1)
 	default:
@@ -101,6 +103,8 @@ func (r Reply) Cut() (first, rest Reply) {
 			left += 2 * n
 		case kindPair:
 			left += 2
+		case kindMessage:
+			left += 4
 		}
 	}
 	return r[:len(r)-len(rest)], rest

@@ -24,8 +24,8 @@ type Script struct {
 	// Keys are those that the script declares.
 	Keys, Args [][]byte
 
-	runner   *Runner
-	readOnly bool
+	runner              *Runner
+	readOnly, publishes bool
 }
 
 // EncodeScript appends a command that runs a script. In a Call with a nil Key, it has no key.
@@ -40,7 +40,7 @@ func EncodeScript(dst, source []byte, args [][]byte, readOnly bool) ([]byte, err
 // RunsScript reports whether an encoded command is a script.
 func RunsScript(command []byte) bool {
 	command = inner(command)
-	return len(command) > 0 && (command[0] == codeScript || command[0] == codeReadOnlyScript)
+	return len(command) > 0 && (command[0] == codeScript || command[0] == codePublishingScript || command[0] == codeReadOnlyScript)
 }
 
 // HasScript is RunsScript, for a transaction's commands too.
@@ -48,7 +48,7 @@ func HasScript(command []byte) bool {
 	return !each(command, func(*Spec, [][]byte) bool { return true })
 }
 
-func (r *Runner) script(keys [][]byte, body []byte, readOnly bool) {
+func (r *Runner) script(keys [][]byte, body []byte, code byte) {
 	items, ok := splitItems(append(make([][]byte, 0, 8), r.call.Key), body)
 	switch {
 	case !ok || len(items) < 2:
@@ -58,7 +58,7 @@ func (r *Runner) script(keys [][]byte, body []byte, readOnly bool) {
 		r.broken = errors.New("ERR scripts need a real server")
 		return
 	}
-	s := Script{Keys: items[:1], Source: items[1], Args: items[2:], runner: r, readOnly: readOnly}
+	s := Script{Keys: items[:1], Source: items[1], Args: items[2:], runner: r, readOnly: code == codeReadOnlyScript, publishes: code == codePublishingScript}
 	if keys != nil || r.call.Key == nil {
 		s.Keys = keys
 	}
@@ -73,7 +73,10 @@ func (r *Runner) script(keys [][]byte, body []byte, readOnly bool) {
 	dst := r.out
 	if r.out, r.broken = r.Scripts.Run(dst, s); r.broken != nil {
 		r.out = dst
+	} else if len(r.messages) > 0 {
+		r.out = slices.Insert(r.out, len(dst), r.messages...)
 	}
+	r.messages = nil
 }
 
 // Now returns the time, which stands still while a script runs.
@@ -106,6 +109,8 @@ func (s *Script) Call(dst Reply, words [][]byte) (Reply, error) {
 	case len(words) == 1 && is(words[0], "TIME"):
 		seconds, micros := int64(s.Now()/stamp.Second), int64(s.Now()%stamp.Second)
 		return dst.Array(2).Bulk(strconv.AppendInt(nil, seconds, 10)).Bulk(strconv.AppendInt(nil, micros, 10)), nil
+	case is(words[0], "PUBLISH"), is(words[0], "SPUBLISH"):
+		return s.publish(dst, words)
 	case spec == nil:
 		return dst.Error(fmt.Sprintf("ERR Unknown command called from script: %.64q is not a command on a key", words[0])), nil
 	case !spec.takes(len(words) - 2):

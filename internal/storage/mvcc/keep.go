@@ -16,6 +16,7 @@ import (
 type Kept struct {
 	Table                    table.Kept
 	Dead, Reserved, Expiring int
+	Messages                 int
 	DeadBytes, MarkedBytes   int64
 	Expiries, Lapses         keptCalendar
 	// Open has the keys with marks, and the commit records.
@@ -54,7 +55,7 @@ func (s *Store) ScanArchive(cursor uint64, visit func(key []byte, r Record)) (ne
 // Keep is Clear, but leaves the table's records in the arena for Resume.
 func (s *Store) Keep() Kept {
 	k := Kept{
-		Table: s.settled.Keep(), Dead: s.dead, Reserved: s.reserved, Expiring: s.expiring, DeadBytes: s.deadBytes, MarkedBytes: s.markedBytes,
+		Table: s.settled.Keep(), Dead: s.dead, Reserved: s.reserved, Messages: s.messages, Expiring: s.expiring, DeadBytes: s.deadBytes, MarkedBytes: s.markedBytes,
 		Expiries: s.expiries.keep(), Lapses: s.lapses.keep(),
 		Open:   slices.AppendSeq(slices.Collect(maps.Keys(s.open.commits)), maps.Keys(s.open.marked.byName)),
 		Forgot: s.Forgot, HasEvicted: s.HasEvicted, FirstLapse: s.firstLapse, Forgotten: s.joiner.forgotten, DerivedUpTo: s.derivedUpTo,
@@ -68,6 +69,7 @@ func (s *Store) Keep() Kept {
 func (s *Store) Resume(k *Kept) {
 	s.settled.Resume(&k.Table)
 	s.dead, s.reserved, s.expiring, s.deadBytes, s.markedBytes = k.Dead, k.Reserved, k.Expiring, k.DeadBytes, k.MarkedBytes
+	s.messages = k.Messages
 	s.expiries, s.lapses = k.Expiries.sweeper(), k.Lapses.sweeper()
 	s.chargeCalendars()
 	s.derivedUpTo = k.DerivedUpTo

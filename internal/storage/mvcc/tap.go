@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"cmp"
+
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -24,6 +26,8 @@ type Due struct {
 	View   stamp.Vector
 	Origin stamp.Region
 	Safe   stamp.Time
+	// Lasts, unless zero, says that the entry is a value, with no deadline before then.
+	Lasts stamp.Time
 }
 
 func (s *Store) tapRaw(r Raw) {
@@ -31,6 +35,9 @@ func (s *Store) tapRaw(r Raw) {
 		due := Due{Origin: r.Origin(), Safe: r.Safe()}
 		r.Deps(&due.View)
 		due.View.Raise(r.Origin(), r.From())
+		if r.Flags()&Dead == 0 {
+			due.Lasts = cmp.Or(r.Expires(), stamp.Never)
+		}
 		s.Tap.Entry(key, due, false)
 	}
 }
