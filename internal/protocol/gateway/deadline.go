@@ -69,7 +69,7 @@ func (g *Gateway) Expire() {
 	for _, op := range g.ops {
 		switch {
 		case op == nil:
-		case g.env.Mono >= op.deadline && g.env.Mono >= op.runsUntil && !g.isOnItsWay(op) && !g.mayYetBeConfirmed(op) && !g.awaitsLateReports(op):
+		case g.env.Mono >= op.deadline && g.env.Mono >= op.runsUntil && !g.isOnItsWay(op) && !g.mayYetBeConfirmed(op):
 			for i := range op.parts {
 				g.noteOutage(op, &op.parts[i])
 			}
@@ -131,23 +131,6 @@ func (g *Gateway) mayYetBeConfirmed(op *Op) bool {
 		return !p.done && (p.out == 0 || p.isFar() || !g.hasQuorum(p, g.isInTouch) ||
 			g.env.Mono >= op.deadline+nodeview.Silence+2*g.secondLag(p))
 	})
-}
-
-// awaitsLateReports reports whether a read that is past its deadline may need only a report that is in a queue:
-// each open part is with a group whose second replica answers, but late. After a crash that can last, and no
-// snapshot of such a group would ever be answered, since each retry has a later view.
-func (g *Gateway) awaitsLateReports(op *Op) bool {
-	over := g.env.Mono - op.deadline
-	if !op.started || op.is(writes) || over >= g.timeForQueues() {
-		return false
-	}
-	if _, behind := g.laggard(&op.request.Cut); behind {
-		return false
-	}
-	op.outwaited = !slices.ContainsFunc(op.parts, func(p part) bool {
-		return !p.done && (p.to == nil || p.isFar() || !g.hasQuorum(p, g.isInTouch) || over >= 2*g.secondLag(p))
-	})
-	return op.outwaited
 }
 
 // timeout returns the refusal of an Op that has run out of time, naming what it waited for.

@@ -48,6 +48,7 @@ func (g *Gateway) floor() stamp.Vector {
 	} else { // with no replica to go by, allow for idle groups
 		floor[g.home] = g.env.Now - nodeview.IdleBeat - 2*g.env.Tuning.Heartbeat
 	}
+	floor[g.home] = g.env.Trail.Limit(floor[g.home])
 	return floor
 }
 

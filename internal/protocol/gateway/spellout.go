@@ -116,9 +116,14 @@ func (o *entryOwner) Awaits(number uint64) bool {
 
 func (o *entryOwner) Late(from *usual.Lane, m *wire.Reply) {
 	number, key := usual.CallOf(m.ID)
-	if first, waits := o.spelled[number]; waits {
-		reply := *m
-		reply.ID = first + uint64(key)
-		(*Gateway)(o).onReply(from.Peer.(*peer), &reply)
+	first, waits := o.spelled[number]
+	if !waits {
+		return
+	}
+	g, reply := (*Gateway)(o), *m
+	if reply.ID = first + uint64(key); m.Outcome != wire.Held {
+		g.onReply(from.Peer.(*peer), &reply)
+	} else if op, i := g.lookUp(reply.ID); op != nil { // from now on its age is a wait for the token
+		op.parts[i].queued = false
 	}
 }

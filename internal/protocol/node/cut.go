@@ -185,5 +185,6 @@ func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
 		n.aggregator.HeardElsewhere(m.Heard)
 	}
 	n.env.Cut.Merge(&m.Cut)
+	n.env.Trail.Ask(m.Trail, n.env.Mono)
 	n.hearHold(m)
 }

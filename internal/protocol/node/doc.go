@@ -26,7 +26,7 @@
 //	joining the gateway       calls, local, usual, localread, invain
 //	work that it is given     finisher, gathering
 //	other nodes' frames       node, outbox, linking, neighbours
-//	the regional cut          cut, cutshards, cuthold, watermarks
+//	the regional cut          cut, cutshards, cuthold, trail, watermarks
 //	watches                   feed
 //	scopes                    scopes
 //	mixed prefixes            mixed

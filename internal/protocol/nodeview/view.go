@@ -56,6 +56,8 @@ type View struct {
 	// Cut is the regional cut.
 	Cut  stamp.Vector
 	Hold Hold
+	// Trail holds the floor back for this region.
+	Trail Trail
 	// Retired has a bit for each region that is gone for good.
 	Retired uint8
 	wire.Seals

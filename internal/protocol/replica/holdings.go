@@ -151,7 +151,7 @@ func (s *holdings) Stranded() bool {
 // LocalFloor returns a time that the region's other shards have probably
 // reached too. It is the local entry of the floor.
 func (s *holdings) LocalFloor() stamp.Time {
-	return max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0)
+	return s.env.Trail.Limit(max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0))
 }
 
 // Horizon returns how far the replica has settled region r's writes.

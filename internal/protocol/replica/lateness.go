@@ -37,6 +37,10 @@ func (l *lateness) tick(mono, usual stamp.Time) {
 // helpTakes returns how much longer than usual an answer from the quicker of the live peers would take.
 // A node that has just been held up has yet to read its links, and allows for that too.
 func (s *neighbours) helpTakes() stamp.Time {
+	return 2 * max(s.leastLateness(), s.env.Mono-s.env.TickDueAt-nodeview.IdleBeat)
+}
+
+func (s *neighbours) leastLateness() stamp.Time {
 	least := stamp.Never
 	for _, j := range s.others() {
 		if s.expects(j) {
@@ -44,12 +48,31 @@ func (s *neighbours) helpTakes() stamp.Time {
 		}
 	}
 	if least == stamp.Never {
-		least = 0
+		return 0
 	}
-	return 2 * max(least, s.env.Mono-s.env.TickDueAt-nodeview.IdleBeat)
+	return least
 }
 
 // expects reports whether peer j has been heard as lately as its lateness allows.
 func (s *neighbours) expects(j int) bool {
 	return s.env.TickDueAt-s.peers[j].heard < silence+s.peers[j].lateness.by
+}
+
+// keptBack returns how far the late reports of all its live peers keep this replica's watermark back.
+func (s *neighbours) keptBack() stamp.Time {
+	if s.Stranded() {
+		return 0
+	}
+	return max(min(s.leastLateness(), s.Lag(s.home)), 0)
+}
+
+// groupLateness is that of the group's best replica. One that is starved finds all its peers late, which says nothing of them.
+func (s *neighbours) groupLateness() stamp.Time {
+	late := s.keptBack()
+	for _, j := range s.others() {
+		if late > 0 && s.expects(j) {
+			late = min(late, s.peers[j].progress.Late)
+		}
+	}
+	return late
 }

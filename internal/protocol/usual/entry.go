@@ -172,11 +172,11 @@ func (e *Entry) Reply(from *Lane, m *wire.Reply) {
 	c := e.call(number)
 	e.pass(from, number)
 	switch {
-	case c == nil && m.Outcome != wire.Held:
+	case c == nil:
 		e.gateway.Late(from, m)
-	case c != nil && c.crowd != nil:
+	case c.crowd != nil:
 		e.answerCrowd(c.crowd, from, m)
-	case c == nil, c.Open&(1<<key) == 0, c.Places[key].Lane != from:
+	case c.Open&(1<<key) == 0, c.Places[key].Lane != from:
 	case m.Outcome == wire.Held:
 		c.Held = 1 << key
 		e.spellOut(c)

@@ -31,7 +31,7 @@ Also, the dead machine's Go clients moved onto starved nodes, and stayed.
 
 - A copy goes only to a replica that answers pings in half of the wait so far, or in 12 ms. A refused request is not passed on to one that is 500 ms behind. This replaced the nodes' budget for hedges, which counted copies and knew nothing of where they went.
 - A waiting read keeps what it lacked, and is looked at again when the watermark covers that, or after 22 ms.
-- A write's deadline follows the pings of the second quickest replica. So does a read's, on a node that is short of CPU, up to 1 s. Each retry of a snapshot has a later view, so with reports over 88 ms late none was ever answered. That time counts as queueing, and the wait that a reply tells of stops at 88 ms.
+- A write's deadline follows the pings of the second quickest replica. Each retry of a snapshot has a later view, so with reports over 88 ms late none was ever answered. Such reads were first given up to 1 s more, which broke the third promise. Now [the floor trails the late group](../../decisions/protocol/the-floor-trails-a-late-group.md).
 - Nodes dial one that is not running every 400 ms, unless it is a partner. Ten dials a second had taken 5% of the struck region's nodes' time, and added about a fifth to its packets.
 - A replica that holds all its requests says nothing, and was taken for one that stutters. New calls then went to the starved one first. It now gets a ping at once, and is not avoided if it answers that promptly. Among replicas that are all avoided, the one with the quickest pings is asked.
 
@@ -62,7 +62,6 @@ The script's other cases ran once each, from 170,000 a second:
 ## What is left
 
 - A starved machine does not put replication ahead of its own clients' calls. Its gate and its clients' leaving are all that make room.
-- A node with processors to spare still refuses a read at 100 ms, however late the reports are.
 - A node cannot tell that a read's caller has given up. It stops within about a second in any case.
 
 ## Wrong guesses

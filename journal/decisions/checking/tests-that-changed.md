@@ -772,7 +772,7 @@ An independent model read every change to an existing test, to the simulator and
 | The control tests' whole time rose from 10 to 20 virtual minutes | Looser only for a wait that has no limit of its own, since `settle` and `eventually` keep theirs. One new story sleeps for 12. |
 | `django_incr.py` | Stricter: it runs django-redis itself. |
 | The random commands on one key leave out `RENAME`, `RENAMENX` and `HOLDALL` | They are new, and take several keys. |
-| A read that waits for a late peer's reports tells of at most 88 ms (0ad03db5, 472b58c7) | **No rule changed, but one was blinded.** The simulator fails a busy node's read whose `TokenWait` is over 100 ms. Seeds 133 and 152 failed so, and the fix capped what is reported, not the wait. That is a wait for consistency, so the manual now names it as an exception to the limit. The rule on the whole call still holds, with its 300 ms for queues, and so does the one for a node with processors to spare. Nothing in random schedules checks that the peer was really late. |
+| A read that waits for a late peer's reports tells of at most 88 ms (0ad03db5, 472b58c7) | **No rule changed, but one was blinded.** The simulator fails a busy node's read whose `TokenWait` is over 100 ms. Seeds 133 and 152 failed so, and the fix capped what is reported, not the wait. That is a wait for consistency, so the manual now names it as an exception to the limit. The rule on the whole call still holds, with its 300 ms for queues, and so does the one for a node with processors to spare. Nothing in random schedules checks that the peer was really late. [The wait and the cap are since undone](../protocol/the-floor-trails-a-late-group.md), and three stricter stories replace the one that expected them. |
 
 That reading goes up to 5dddf2f1. Its own changes to tests restore or add cases, and no other model has read them.
 
