@@ -1,5 +1,6 @@
 // Package cut computes the regional cut: for each other region, a time up to
-// which two replicas of every shard that serves hold its writes.
+// which two replicas of every shard that serves hold its writes. One is enough beside
+// a crashed replica and one that yields; see replica/yield.go.
 //
 // The cut is advice. Replicas show other regions' writes only up to it, so that a
 // session does not pick up a dependency that another shard cannot cover yet.

@@ -45,6 +45,8 @@ type View struct {
 	TickDueAt stamp.Time
 	// Queueing is about how long work waits in the region. It is zero with processors to spare.
 	Queueing stamp.Time
+	// Strain is how late the node's ticks have lately begun.
+	Strain stamp.Time
 
 	// Era is the At of the latest loss that the node has heard of, in any shard.
 	Era stamp.Time

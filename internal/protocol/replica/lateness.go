@@ -60,17 +60,20 @@ func (s *neighbours) expects(j int) bool {
 
 // keptBack returns how far the late reports of all its live peers keep this replica's watermark back.
 func (s *neighbours) keptBack() stamp.Time {
-	if s.Stranded() {
+	if s.Stranded() || s.leastLateness() == 0 {
 		return 0
 	}
-	return max(min(s.leastLateness(), s.Lag(s.home)), 0)
+	return max(s.Lag(s.home)-nodeview.IdleBeat, 0)
 }
 
 // groupLateness is that of the group's best replica. One that is starved finds all its peers late, which says nothing of them.
 func (s *neighbours) groupLateness() stamp.Time {
 	late := s.keptBack()
+	if s.yields() {
+		return 0
+	}
 	for _, j := range s.others() {
-		if late > 0 && s.expects(j) {
+		if late > 0 && s.mayFeed(j) {
 			late = min(late, s.peers[j].progress.Late)
 		}
 	}

@@ -13,6 +13,7 @@ type neighbours struct {
 	neighboursUses
 
 	peers [topology.Replicas]peer
+	hunger
 }
 
 type peer struct {
@@ -124,7 +125,7 @@ func (s *neighbours) leavesToPeer(cut *stamp.Vector) bool {
 	}
 	remote := *cut
 	remote[s.home] = 0
-	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(cut)
+	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(cut) || s.yields() && !s.watermark.Covers(&remote)
 	return awaitsBacklog && s.peerServes(cut)
 }
 

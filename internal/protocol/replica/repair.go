@@ -40,6 +40,8 @@ type repairing struct {
 	standbyAt stamp.Time
 	// outdoneAt is since when a neighbour is ahead of this replica, which is far behind.
 	outdoneAt stamp.Time
+	// pulled says that the replica yields, and asks near for a little at a time.
+	pulled bool
 	sourcing
 }
 
@@ -70,7 +72,7 @@ func (f *repairing) heard(watermark stamp.Time, env *Env) {
 
 // seek asks neighbours for region r's writes, if its direct stream holds anybody up.
 func (s *repair) seek(r stamp.Region) {
-	if s.spareDirect(r) || s.takeFromCarrier(r) {
+	if s.pull(r) || s.spareDirect(r) || s.takeFromCarrier(r) {
 		return
 	}
 	f, mine := &s.origins[r].repairing, s.watermark[r]
@@ -239,6 +241,7 @@ func (s *repair) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, unt
 	o, m := &s.origins[r], &s.env.want
 	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
 	m.Standby = o.toldToStandBy && node.Region() == r && s.phase == wire.Active
+	m.Paced = o.pulled && node == o.near.node && until != 0
 	m.Watermark, m.Purged, m.Absent, m.Depended = s.watermark[r], s.purged, s.neighbours.absent(), s.env.Restarts.Depended[r]
 	for j := range o.logs {
 		m.HeldBranches[j] = o.logs[j].branch()

@@ -1,0 +1,44 @@
+# A starved replica yields
+
+- About: a replica whose machine cannot keep up takes other regions' writes only as it finds time, so that its group still serves after a crash
+- State: current
+- Test: `TestAReplicaThatYieldsFallsBehindAloneAndCatchesUp`, `TestTheCutPassesAReplicaThatYieldsBesideACrashedOne`, `TestAGroupThatIsAllStarvedKeepsItsStreams`
+
+## The problem
+
+On sixty machines at 3.5 million operations a second, bebc17bb had one machine in each region kept to a quarter of its CPU. After 13 s a neighbour of one was killed. That aborted 7,671 bookings, 6,522 of them bystanders'.
+
+A starved machine's ten nodes had 0.55 cores for 90,000 copies a second. They fell up to 20 s behind, and a fifth of their copies came twice. Alone, that hurt only the machine's own clients. The kill added two failures.
+
+1. **The groups that the two machines shared stopped.** A node reads its input in order, and each of five regions may have megabytes on the way to it. Its peers' entries and reports waited behind those, so the one sound replica could neither commit nor close time.
+2. **The region's cut stopped,** since it needs two replicas of every shard. It was 11 s behind by the end, so every session that came from another region was refused.
+
+## The rule
+
+A replica yields once its ticks have been 8 ms late, and three times as late as each live peer's, for 250 ms.
+
+- It has its direct streams stand by, and waits for their word, so that nothing comes twice.
+- It asks one peer for the next 128 ms of each region's writes, and for more when half have come. That bounds its queue with no controller. It keeps up if a round trip takes it less than that, and otherwise falls behind.
+- It passes a read that needs more than it has to its peers at once.
+- While the third replica is silent, the cut trails the sound one by 250 ms at most. The cut is advice, and already leaves out a group that is down.
+- It goes back once it has caught up, and has not been starved for 2 s. Of two that yield, the less starved goes back at once.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Reading local links first | One ring carries all of a node's input, and a peer's link carries repair too. |
+| A rate, granted by the receiver | It needs a controller, whose feedback queues behind the very data. |
+| Judging by the lateness of reports | With one replica dead, both survivors find each other late. Ticks say which is the cause. |
+| Moving its replicas away sooner | That still happens after `dead-after`. A copy takes longer than a booking waits. |
+
+## Results
+
+The stand-in had three regions of three machines, with 35% writes. One machine lost 85% of its core, and another of its region was killed, so every group there was struck. These are single runs of 24 s, on a shared computer.
+
+| | before | after |
+| --- | --- | --- |
+| bookings aborted | 336 | 163 |
+| calls refused | 43,106 | 10,348 |
+| the region's visibility lag at the end | 10.2 s | 0.55 s |
+| repairs | 1,050 | 263 |
