@@ -7,7 +7,7 @@ import (
 	"strconv"
 )
 
-// Hashes and sets. Each is one value of up to 1 MiB, with one TTL. A change is a decision, as Do
+// Hashes and sets. Each is one key with one TTL, and a call reads up to 1 MiB of it. A change is a decision, as Do
 // describes, so parallel changes lose nothing. A read is answered in this region, as Get is.
 
 // HSet stores fields in the hash at key, and returns how many of them are new.

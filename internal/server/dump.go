@@ -2,9 +2,11 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -58,6 +60,21 @@ func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], fal
 // wpExport is wpDump with a third list between those two, which has each key's kind. A decided value is in its stored form.
 // In an EXACT session, the read's verdicts on atomic writes come first.
 func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
+
+// wpPart is WP.PART key cursor, which gives a part of a collection whose head WP.EXPORT has given.
+func (c *plainSession) wpPart(args [][]byte) error {
+	command, err := encodePlain(args)
+	if err = cmp.Or(err, checkKeys(args[1:2])); err != nil {
+		return err
+	}
+	r := plain(gateway.Get, args[1])
+	r.trials = keycmd.AppendTrial(nil, args[1], command)
+	r.Excerpts, r.Value = true, r.trials
+	c.placeListing(r)
+	return c.buildFrom(r, c.step(r), func(found []gateway.Result, room int) int {
+		return c.answerOutcome(keycmd.Call{Command: command}, stateOf(&found[0]), room)
+	})
+}
 
 // wpCopied says of each key whether it has a value that PUT NX stored, and no decision has changed.
 func (c *plainSession) wpCopied(args [][]byte) error {

@@ -23,7 +23,10 @@ func (c *plainSession) runMixedReads() {
 		maxValue = 0
 	}
 	r, err := c.read(h.keys, maxValue)
-	together := err == nil && (r.Withheld == 0 || !values)
+	if err == nil && values && r.lacksPages() && !c.selectsInPlace() {
+		err = c.addPages(r, h.trials)
+	}
+	together := err == nil && (r.Withheld == 0 && !r.lacksPages() || !values)
 	unanswered := unansweredBy(r, err)
 	// If no one shard was to blame, asking again would only use each command's time twice.
 	refused := unanswered != nil && !slices.Contains(unanswered, true)
@@ -72,7 +75,7 @@ func (c *plainSession) readInPlace(keys [][]byte, command []byte) (answered bool
 	}
 	read, now := usual.LocalRead{Keys: keys, Spots: []usual.Spot{spot}, Token: new(c.session)}, c.host.Now()
 	c.host.LocalRead(func(reader *usual.Reader) bool {
-		answered = reader.Read(&read) && c.answerOutcome(keycmd.Call{Command: command, Now: now}, stateInPlace(&read.Values[0]), smallBytes) == 0
+		answered = reader.Read(&read) && c.answerOutcome(keycmd.Call{Command: command, Now: now, Page: reader.Page}, stateInPlace(&read.Values[0]), smallBytes) == 0
 		return false
 	})
 	if answered {
@@ -90,7 +93,8 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 		}
 	case read.command != nil:
 		var now stamp.Time
-		err := c.withValuesInRoom(keys, func(r []gateway.Result, room int) int {
+		trials := func() []byte { return keycmd.AppendTrial(nil, keys[0], read.command) }
+		err := c.withValuesInRoom(keys, trials, func(r []gateway.Result, room int) int {
 			now = cmp.Or(now, c.host.Now()) // a script must reply alike when it runs again
 			return c.answerOutcome(callOn(keys, r, read.command, now), stateOf(&r[0]), room)
 		})

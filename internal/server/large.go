@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -116,6 +117,11 @@ func (c *pipeline) startGathering(r *request) {
 // again, it changes r's outcome to the later one. Any goroutine may call it.
 func (c *pipeline) gather(r *request) (*body, error) {
 	for attempt := 1; ; attempt++ {
+		if r.form.style == asOutcome && r.lacksPages() {
+			if err := c.readExcerpts(r, keycmd.AppendTrial(nil, r.Keys[0], r.form.call.Command)); err != nil {
+				return nil, err
+			}
+		}
 		if totalSize(r.Results) > keyspace.MaxReadBytes {
 			return nil, gateway.ErrTooLarge
 		}
@@ -124,7 +130,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 			return nil, err
 		}
 		var err error
-		if attempt > attemptsInPieces {
+		if attempt > attemptsInPieces || r.trials != nil && r.Results[0].Withheld > 0 { // no version names an excerpt
 			err = c.readAgain(r, keyspace.MaxValueBytes, b.reserved)
 		}
 		if err == nil {
@@ -148,7 +154,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 // readAgain replaces r's outcome by that of a new read.
 func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 	again := &host.Call{Op: gateway.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
-	again.OwnReplica, again.Exact = r.OwnReplica, r.Exact
+	again.OwnReplica, again.Exact, again.Excerpts, again.Value = r.OwnReplica, r.Exact, r.trials != nil, r.trials
 	call := c.call
 	if transfer > 0 {
 		call = c.fetch // in turn, or a node would copy every reader's values in one batch

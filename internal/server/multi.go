@@ -337,5 +337,6 @@ func (c *plainSession) execReads(queue []queued) error {
 	case c.untracked:
 		return refusal("client-side caching", noTracking)
 	}
-	return c.withValuesInRoom(keys, func(results []gateway.Result, room int) int { return c.answerQueued(queue, results, room) })
+	trials := func() []byte { return trialsOf(queue) }
+	return c.withValuesInRoom(keys, trials, func(results []gateway.Result, room int) int { return c.answerQueued(queue, results, room) })
 }

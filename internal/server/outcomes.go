@@ -42,6 +42,9 @@ func appendOutcome(dst []byte, v resp.Version, call keycmd.Call, state keycmd.St
 		call.Now = min(call.Now, state.Deadline-1)
 	}
 	r.reply, _, _ = r.Run(r.reply[:0], call, state)
+	if r.Torn() && call.Page != nil { // a read in place may be too early, and only the replica can wait
+		return dst, smallBytes
+	}
 	const mostGrowth = 6
 	if len(r.reply)*mostGrowth > room {
 		if needs = r.reply.RESPBytes(); needs > room {
@@ -83,8 +86,21 @@ func (c *pipeline) inRoomFor(bytes int, build func()) error {
 }
 
 // withValuesInRoom builds a reply from the whole values of some keys, from one snapshot.
-func (c *plainSession) withValuesInRoom(keys [][]byte, build func(values []gateway.Result, room int) (needs int)) error {
+// Trials returns those of its commands, for any large collections.
+func (c *plainSession) withValuesInRoom(keys [][]byte, trials func() []byte, build func(values []gateway.Result, room int) (needs int)) error {
 	r, err := c.read(keys, 0)
+	if err == nil && r.Withheld > 0 {
+		if t := trials(); len(t) <= keyspace.MaxValueBytes {
+			r.trials = t
+		}
+	} else if err == nil {
+		err = c.addPages(r, trials)
+	}
+	return c.buildFrom(r, err, build)
+}
+
+// buildFrom goes on from such a read, which may have failed.
+func (c *plainSession) buildFrom(r *request, err error, build func([]gateway.Result, int) int) error {
 	switch {
 	case err != nil:
 	case r.Withheld > 0:
@@ -180,7 +196,7 @@ func (c *plainSession) answerQueued(queue []queued, results []gateway.Result, ro
 
 // runCommand gives a WP.READ its reply, if that is small and the value is in hand. It reports false otherwise.
 func (r *request) runCommand() bool {
-	if r.Withheld > 0 {
+	if r.Withheld > 0 || r.lacksPages() {
 		return false
 	}
 	var reply []byte

@@ -16,13 +16,6 @@ import (
 // rowFinder returns the row for a key that is being watched, or nil for none. The token covers what WATCH has seen.
 type rowFinder func(token string) (*Row, error)
 
-func (l *Loader) putCommand(row *Row, options ...string) []string {
-	if row.Kind == Ended {
-		return []string{"DEL", row.Key}
-	}
-	return l.withExpiry(append([]string{"PUT", row.Key, row.Type.String(), string(row.Value)}, options...), row)
-}
-
 // putAll stores rows whatever their keys have. A plain PUT would wait for the one before it, so these carry
 // a token. It covers the lane's earlier rows, which would otherwise replace a decision that had missed them.
 func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
@@ -31,8 +24,19 @@ func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
 	}
 	var commands [][]string
 	for _, row := range rows {
-		commands = append(commands, append([]string{"WP.DO", row.Key, r.session(), "ID", "*", "PUT"}, l.putCommand(row)[2:]...))
+		put, err := l.putCommand(ctx, r, row)
+		if err != nil {
+			return err
+		}
+		commands = append(commands, append([]string{"WP.DO", row.Key, r.session(), "ID", "*", "PUT"}, put[2:]...))
 	}
+	done, err := r.decideAll(ctx, commands)
+	l.count(Totals{Cached: done})
+	return err
+}
+
+// decideAll sends some WP.DOs of PUT, and returns how many were answered.
+func (r *region) decideAll(ctx context.Context, commands [][]string) (int, error) {
 	replies, err := r.doAll(ctx, commands)
 	for i, reply := range replies {
 		results, err := reply.ToArray()
@@ -40,11 +44,10 @@ func (l *Loader) putAll(ctx context.Context, r *region, rows []*Row) error {
 			err = results[1].Error()
 		}
 		if err != nil {
-			return fmt.Errorf("PUT %.100q at %s: %w", rows[i].Key, r.addr(), err)
+			return 0, fmt.Errorf("PUT %.100q at %s: %w", commands[i][1], r.addr(), err)
 		}
 	}
-	l.count(Totals{Cached: len(replies)})
-	return err
+	return len(replies), err
 }
 
 // putIfUnchanged stores the row that find gives, unless the key is written meanwhile. It leaves the counting to its caller.
@@ -60,8 +63,8 @@ func (l *Loader) putIfUnchanged(ctx context.Context, r *region, key string, find
 	}
 }
 
-func (l *Loader) tryToPut(ctx context.Context, r *region, key string, find rowFinder, options []string) (Totals, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (l *Loader) tryToPut(whole context.Context, r *region, key string, find rowFinder, options []string) (Totals, error) {
+	ctx, cancel := context.WithTimeout(whole, callTimeout)
 	defer cancel()
 	if err := r.connect(ctx); err != nil {
 		return Totals{}, err
@@ -82,8 +85,15 @@ func (l *Loader) tryToPut(ctx context.Context, r *region, key string, find rowFi
 		}
 		return left, cmp.Or(err, conn.Do(ctx, b.Unwatch().Build()).Error())
 	}
-	put := b.Arbitrary(l.putCommand(row, options...)...).Build()
-	results, err := conn.DoMulti(ctx, b.Multi().Build(), put, b.Exec().Build())[2].ToArray()
+	stager := &region{opts: r.opts, wrote: r.wrote} // it may turn to other nodes, and r must keep the WATCH
+	defer stager.hangUp()
+	put, err := l.putCommand(whole, stager, row, options...)
+	ctx, cancel = context.WithTimeout(whole, callTimeout)
+	defer cancel()
+	if err != nil {
+		return Totals{}, cmp.Or(err, conn.Do(ctx, b.Unwatch().Build()).Error())
+	}
+	results, err := conn.DoMulti(ctx, b.Multi().Build(), b.Arbitrary(put...).Build(), b.Exec().Build())[2].ToArray()
 	if err == nil && len(results) == 1 {
 		err = results[0].Error()
 	}

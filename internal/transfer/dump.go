@@ -16,6 +16,11 @@ import (
 
 // dump reads those of some keys that have a value, have Ended or were Sought.
 func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
+	return r.dumpAgain(ctx, keys, 0, sink)
+}
+
+// dumpAgain is given how often a large collection among them was replaced while it was read.
+func (r *region) dumpAgain(ctx context.Context, keys []string, try int, sink Sink) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -62,7 +67,11 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 		if deadline > 0 {
 			row.Expires = time.UnixMilli(deadline)
 		}
-		page = append(page, row)
+		if !new(keycmd.State{Type: row.Type, Value: row.Value}).Paged() {
+			page = append(page, row)
+		} else if err := r.dumpLarge(ctx, row, try, sink); err != nil {
+			return err
+		}
 	}
 	return sink(page)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
@@ -47,8 +48,12 @@ func (s *leftOutKeys) err() error {
 }
 
 func fits(row *Row) bool {
+	held := len(row.Value) <= keyspace.MaxValueBytes
+	if row.Type != keycmd.String {
+		held = keycmd.Holds(row.Type, row.Value)
+	}
 	return len(row.Key) <= keyspace.MaxKeyBytes && !keyspace.Reserved([]byte(row.Key)) &&
-		len(row.Value) <= keyspace.MaxValueBytes && !row.Expires.After(time.UnixMilli(keyspace.MaxDeadlineUnixMilli))
+		held && !row.Expires.After(time.UnixMilli(keyspace.MaxDeadlineUnixMilli))
 }
 
 // thatFit yields the rows that Waypoint can hold, and then a LeftOutError if there were others.

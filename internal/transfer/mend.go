@@ -49,7 +49,9 @@ func (m *migration) mend(ctx context.Context, r *region, seen *pair) (err error)
 	return err
 }
 
-func tooLargeToDecide(row *Row) bool { return row != nil && len(row.Value) > keycmd.MaxValueBytes }
+func tooLargeToDecide(row *Row) bool {
+	return row != nil && row.Type == keycmd.String && len(row.Value) > keycmd.MaxValueBytes
+}
 
 // putCopy is putIfUnchanged for a row of the source's. A command that removes an entry changes nothing here
 // if it comes just ahead of the copy, so no watch notices. The source is therefore read again.

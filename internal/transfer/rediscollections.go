@@ -11,8 +11,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 )
 
-// maxSourceBytes is more memory than a source takes for any collection that Waypoint can hold.
-const maxSourceBytes = 64 * keycmd.MaxValueBytes
+// maxSourceBytes is the most memory that a collection may take in a source, which must list it in one reply.
+const maxSourceBytes = 4 * keycmd.MaxCollectionBytes
 
 // readCollection returns the row of a key that is not a string, or nil if that has gone or is left out.
 func (p *primary) readCollection(ctx context.Context, key string) (row *Row, err error) {

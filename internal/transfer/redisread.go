@@ -126,7 +126,7 @@ func (p *primary) fetchOnce(ctx context.Context, t keycmd.Type, keys []string, s
 		}
 		switch {
 		case valkey.IsValkeyNil(err): // gone since the scan
-		case refusedAs(err, "WRONGTYPE"), errors.Is(err, keycmd.ErrLargeValue), len(value) > keyspace.MaxValueBytes,
+		case refusedAs(err, "WRONGTYPE"), errors.Is(err, keycmd.ErrLargeValue), !fits(&row),
 			ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
 			p.leaveOut(key)
 		case beforeErr != nil || err != nil || ttlErr != nil:

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +53,7 @@ func (c *restoreCheck) readBack(ctx context.Context, r *region, rows []*Row, unu
 		for _, ours := range page {
 			row := rowOf[ours.Key]
 			byLoad := ours.Kind == Loaded || ours.Kind == Sought
-			switch same := ours.hasValue() && ours.Type == row.Type && bytes.Equal(ours.Value, row.Value); {
+			switch same := ours.hasValue() && ours.within(row) && row.within(&ours); {
 			case byLoad && row.Kind != Written && row.Kind != Decided:
 				if same || c.expired(row) {
 					c.filled = append(c.filled, keyspace.Hash([]byte(row.Key)))

@@ -149,7 +149,7 @@ func TestRandomCommandsOnOneKeyMatchValkeys(t *testing.T) {
 	for _, spec := range keycmd.Specs() {
 		unused[strings.ToUpper(spec.Name)] = true
 	}
-	for _, name := range []string{"PUT", "HOLDALL", "RENAME", "RENAMENX"} { // Valkey lacks two, and the others take two keys
+	for _, name := range []string{"PUT", "WP.PART", "HOLDALL", "RENAME", "RENAMENX"} { // Valkey lacks three, and the others take two keys
 		delete(unused, name)
 	}
 	for round := range 1000 {

@@ -112,7 +112,7 @@ export abstract class Decisions {
     return (await this.do(key, ["PERSIST"], options)) === 1;
   }
 
-  /** Stores fields in a hash, and tells how many of them are new. A hash is one value of up to 1 MiB, with one TTL. */
+  /** Stores fields in a hash, and tells how many of them are new. A hash has one TTL, for all its entries. */
   async hset(key: string, fields: Readonly<Record<string, Text>> | ReadonlyMap<string, Text>, options?: IdOptions): Promise<number> {
     if (typeof fields !== "object" || fields === null || Array.isArray(fields)) throw new WaypointError("INVALID", "hset takes its fields in an object or a Map");
     return this.#changeEach(key, "HSET", (fields instanceof Map ? [...fields] : Object.entries(fields)).flat(), options);
@@ -144,7 +144,7 @@ export abstract class Decisions {
     return fields;
   }
 
-  /** Adds members to a set, and tells how many of them are new. A set is one value of up to 1 MiB, with one TTL. */
+  /** Adds members to a set, and tells how many of them are new. A set has one TTL, for all its entries. */
   async sadd(key: string, members: readonly string[], options?: IdOptions): Promise<number> {
     return this.#changeEach(key, "SADD", members, options);
   }

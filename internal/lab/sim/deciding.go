@@ -24,7 +24,9 @@ type deciding struct {
 	callers    []*caller
 	ledgerKeys [][]byte
 	// twinned says which are kept in two keys; see decidingseveral.go.
-	twinned  [oracle.MaxLedgers]bool
+	twinned [oracle.MaxLedgers]bool
+	// forms has that of each which is kept in a collection; see decidingpages.go.
+	forms    [oracle.MaxLedgers]*pagedForm
 	ledgers  oracle.Ledgers
 	mixed    []*mixedKey
 	locks    []*lock
@@ -90,6 +92,7 @@ func (w *world) planDecisions() {
 	for i := range w.IntN(maxMixedKeys + 1) {
 		w.mixed = append(w.mixed, w.newMixedKey(i, name("mixed", i)))
 	}
+	w.planPagedLedgers()
 	w.planLocks()
 	w.eager = w.percent(30)
 	w.declareDecidedKeys()
@@ -160,9 +163,9 @@ func (c *caller) act() {
 	case w.regional != nil && w.percent(30):
 		c.useOwnRegion()
 	case len(w.mixed) > 0 && w.percent(40) && c.useMixed(pick(w.dice, w.mixed...)):
-	case w.setsDeadline(4) && w.ledgers.Told(ledger) < maxLedgerBytes:
+	case w.setsDeadline(4) && w.hasRoom(ledger):
 		c.giveUpAppend(ledger)
-	case w.percent(60) && w.ledgers.Told(ledger) < maxLedgerBytes:
+	case w.percent(60) && w.hasRoom(ledger):
 		c.appendTo(ledger)
 	default:
 		c.readLedger(ledger, w.percent(30))
@@ -221,15 +224,25 @@ func (c *caller) readLedger(ledger int, decided bool) {
 	if decided {
 		e.what, e.op = "decided read", c.decision(keys[0], keycmd.Command("GET"))
 	}
+	form := w.forms[ledger]
+	if form != nil {
+		plain, id := e.op.Plain, e.op.ID
+		e.op = pagedRead(form, keys, decided)
+		e.op.Plain, e.op.ID = plain, id
+	}
 	if decided || e.op.Plain && len(w.nodes) == 1 {
 		least = w.ledgers.Told(ledger)
 	}
 	e.judge = func(op *gateway.Op) {
 		w.count("reads of decided keys checked")
-		w.judgeTwins(op)
 		value := op.Results[0].Value
-		if decided {
+		switch {
+		case form != nil:
+			value = w.pagedValue(form, op)
+		case decided:
 			value = keycmd.Reply(value).Value().Text
+		default:
+			w.judgeTwins(op)
 		}
 		if _, err := w.ledgers.Parse(ledger, value); err != nil {
 			w.failf("%v: %s", err, e.what)

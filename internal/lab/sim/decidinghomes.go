@@ -118,13 +118,23 @@ func (w *world) judgeDecisions() {
 		w.finalErrand(m, e, 0)
 	}
 	for ledger, key := range w.ledgerKeys {
-		value, least := w.finalDecision(key, "GET").Value().Text, w.ledgers.Told(ledger)
+		var value []byte
+		paged := w.forms[ledger] != nil
+		if paged {
+			value = w.lastOfPages(ledger)
+		} else {
+			value = w.finalDecision(key, "GET").Value().Text
+		}
+		least := w.ledgers.Told(ledger)
 		_, err := w.ledgers.Parse(ledger, value)
 		if err == nil && !lossy {
 			err = w.ledgers.Read(ledger, value, least, true, new(oracle.Lengths))
 		}
 		if err != nil {
 			w.failf("%v: at the end", err)
+		}
+		if paged {
+			continue
 		}
 		if w.awaitValue(key, value); w.twinned[ledger] && !lossy {
 			w.awaitValue(twinOf(key), value)
@@ -142,6 +152,7 @@ func (w *world) judgeDecisions() {
 			w.awaitValue(k.name, w.finalDecision(k.name, "GET").Value().Text)
 		}
 	}
+	w.judgeLeaks()
 }
 
 func (w *world) awaitValue(key, value []byte) {

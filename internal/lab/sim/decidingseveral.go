@@ -67,6 +67,9 @@ func (w *world) keysOfLedger(ledger int) [][]byte {
 // appending returns a decision that adds a tag to all the keys of a ledger.
 func (c *caller) appending(ledger int, tag string) gateway.Op {
 	keys, words := c.w.keysOfLedger(ledger), []string{"APPEND", tag}
+	if form := c.w.forms[ledger]; form != nil {
+		return c.appendingToPages(form, keys, tag)
+	}
 	if len(keys) > 1 {
 		return c.onBoth(keys[0], words, keys[1], words)
 	}

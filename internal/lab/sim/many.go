@@ -47,6 +47,9 @@ func (r Result) Replay() string {
 	if r.Homes {
 		command += " -homes"
 	}
+	if r.Collections {
+		command += " -collections"
+	}
 	if r.Watches {
 		command += " -watches"
 	}

@@ -9,7 +9,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // batch is a proposal in the making.
@@ -23,6 +25,9 @@ type batch struct {
 	// full is as the replica's Full.
 	full     bool
 	sentBack sentBack
+	// pages are those that it writes, and collections counts the large ones that it has begun.
+	pages       map[keyspace.PageName]mvcc.Record
+	collections uint64
 }
 
 // framingBytes is about what a receipt or a result takes besides its strings.
@@ -47,6 +52,8 @@ func (d *Decider) evaluate() *batch {
 	b.Since, b.full = d.Replica.SettledThrough(), d.Replica.Full()
 	d.Env.Clamp(&b.Past)
 	fences := d.takeFence(b)
+	b.finishPages(d.turn.unfinished)
+	d.turn.unfinished = nil
 
 	if n := len(d.queue); n > 0 {
 		b.calls, b.Receipts = make([]*call, 0, n), make([]wire.Receipt, 0, n)
@@ -59,8 +66,12 @@ func (d *Decider) evaluate() *batch {
 	}
 	slices.SortFunc(b.changed, func(x, y *cell) int { return bytes.Compare(x.key, y.key) })
 	for _, changed := range b.changed {
+		if changed.state.Paged() {
+			changed.dates.Together = d.together(b)
+		}
 		b.Results = append(b.Results, changed.datedResult())
 	}
+	b.listPages()
 	for _, c := range b.receipted {
 		if !c.hasResult { // see RanAt
 			b.Unchanged = append(b.Unchanged, c.key[:min(len(c.key), topology.MaxPrefixBytes)])
@@ -168,13 +179,15 @@ func (d *Decider) run(c *call, own *cell, b *batch) (taken bool) {
 		return taken
 	}
 	var effects []keycmd.Effect
+	var pages []keycmd.Page
 	if c.reply = c.reply[:0]; holds {
 		d.running = running{call: c, batch: b}
-		reply, _, _ := d.Commands.Run(c.reply, keycmd.Call{Key: c.key(), Command: c.command(), Now: b.Time, Other: d.other}, own.state)
+		d.call.Key, d.call.Command, d.call.Now = c.key(), c.command(), b.Time
+		reply, _, _ := d.Commands.Run(c.reply, d.call, own.state)
 		if b.work += d.Commands.Work() + d.Commands.Preparing(); d.running.stopped {
 			return d.running.taken
 		}
-		c.reply, effects = reply, d.Commands.Effects()
+		c.reply, effects, pages = reply, d.Commands.Effects(), d.Commands.Pages()
 	}
 	if c.lacksRoomFor(len(c.reply)) {
 		b.work, b.sentBack = b.work+len(c.reply), sentBack{bytes.Clone(c.data), len(c.reply)}
@@ -184,9 +197,13 @@ func (d *Decider) run(c *call, own *cell, b *batch) (taken bool) {
 	if old, next, changed := d.weightiest(own, effects); c.writes && !d.addReceipt(c, own, old, next, changed, b) {
 		return true
 	}
+	if len(effects) > 0 && keycmd.Stages(c.command()) { // not even a WATCH of its own key may notice
+		effects = effects[1:]
+	}
 	for i := range effects {
 		d.apply(&effects[i], c, len(effects) > 1 || len(watched) > 1, b)
 	}
+	b.addPages(pages)
 	for _, cell := range watched {
 		b.dependOn(cell)
 	}
@@ -259,5 +276,5 @@ func (b *batch) addCall(c *call, cell *cell) {
 
 // frees reports whether a change deletes or shortens a value, or only gives it another TTL.
 func frees(old, next *keycmd.State) bool {
-	return !next.Found || len(next.Value) < len(old.Value) || old.Found && next.Deadline != old.Deadline && bytes.Equal(next.Value, old.Value)
+	return !next.Found || next.Bytes() < old.Bytes() || old.Found && next.Deadline != old.Deadline && bytes.Equal(next.Value, old.Value)
 }

@@ -95,8 +95,9 @@ func (d *Decider) cellOf(key []byte, b *batch, lostAt stamp.Time) *cell {
 }
 
 // unstored returns the last batch's result for a key, or nil. The store lacks that until a peer has it.
-func (t *turn) unstored(key []byte) *mvcc.Record {
-	results := t.last.Results
+func (t *turn) unstored(key []byte) *mvcc.Record { return resultFor(t.last.Results, key) }
+
+func resultFor(results []wire.KeyRecord, key []byte) *mvcc.Record {
 	if i, found := slices.BinarySearchFunc(results, key, func(r wire.KeyRecord, key []byte) int { return bytes.Compare(r.Key, key) }); found {
 		return &results[i].Record
 	}

@@ -50,8 +50,9 @@ type Decider struct {
 	buffer    []byte
 	reply     wire.Reply
 	running   running
-	// other is otherKey, bound once.
-	other func(key []byte) (keycmd.State, error)
+	pageKey   []byte
+	// call has the methods that commands use, bound once.
+	call keycmd.Call
 }
 
 // Config is what a Decider is made from.
@@ -71,8 +72,12 @@ func New(cfg Config) *Decider {
 		Config: cfg, home: home, claimKey: reservedKey(claimClass, home), proposalKey: ProposalKeys[home],
 		crossings: map[string]*crossing{}, cells: map[string]*cell{},
 	}
-	d.other = d.otherKey
+	d.bind()
 	return d
+}
+
+func (d *Decider) bind() {
+	d.call = keycmd.Call{Other: d.otherKey, Page: d.page, NewCollection: d.newCollection}
 }
 
 // Stop sends the calls in hand elsewhere, and forgets everything.
@@ -85,7 +90,7 @@ func (d *Decider) Stop() {
 		d.refuse(c, wire.Undecided)
 	}
 	*d = *New(d.Config)
-	d.other = d.otherKey
+	d.bind()
 }
 
 // Busy reports whether a peer's report could give Answer or Step something to do.

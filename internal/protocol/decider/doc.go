@@ -34,6 +34,7 @@
 //	claim, propose and publish       decider, turn
 //	one batch                        batch, cell, watch, result
 //	calls on several keys            several
+//	pages of large collections       pages
 //	a result among other writes      place, crossing
 //	calls and their answers          call, answers
 //	finding a receipt                index

@@ -16,10 +16,10 @@ func (d *Decider) receiptFor(c *call, old, next *keycmd.State, changed bool, b *
 	case changed && frees(old, next):
 	case b.full && (changed || !keycmd.OnlyFrees(c.command())):
 		return nil, wire.Full
-	case d.Env.ReceiptsFull, d.Env.ReplyRoom >= nodeview.Crowding && len(next.Value)-len(old.Value) >= longReplyBytes:
+	case d.Env.ReceiptsFull, d.Env.ReplyRoom >= nodeview.Crowding && next.Bytes()-old.Bytes() >= longReplyBytes:
 		return nil, wire.LongReply
 	}
-	if kept, fits := d.keep(c, len(old.Value)-len(next.Value), b); fits {
+	if kept, fits := d.keep(c, old.Bytes()-next.Bytes(), b); fits {
 		return kept, wire.OK
 	}
 	return nil, wire.LongReply

@@ -35,6 +35,13 @@ type running struct {
 // otherKey is a keycmd.Call's Other.
 func (d *Decider) otherKey(key []byte) (keycmd.State, error) {
 	c, b := d.running.call, d.running.batch
+	if keyspace.Reserved(key) { // it has parts of an import, which only the deciders of the call's key write
+		cell := d.cellOf(key, b, b.LostAt)
+		if d.running.stopped = cell == nil; cell == nil {
+			return keycmd.State{}, errPutOff
+		}
+		return cell.state, nil
+	}
 	named := keycmd.Named([][]byte{c.key()}, c.command())
 	for w := c.Watch; w != nil; w = w.Next {
 		if w.Key != nil {

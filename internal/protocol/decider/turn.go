@@ -2,8 +2,10 @@ package decider
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -33,6 +35,9 @@ type turn struct {
 	calls   []*call
 	estate  estate
 	shared  sharedReplies
+	// before covers all that earlier turns have published, and unfinished has the pages that a loss has kept them from publishing.
+	before     stamp.Vector
+	unfinished []wire.KeyRecord
 }
 
 func (d *Decider) claim(highest stamp.Version) {
@@ -69,6 +74,7 @@ func (d *Decider) adopt() {
 	}
 	last, past, shown := wire.DecodeProposal(bytes.Clone(found.Record.Value)), found.Past, found.Shown
 	if last.Unused = last.Unused || len(found.Record.Value) == 0; t.lostAt > last.LostAt {
+		t.unfinished = d.unfinishedPages(&last)
 		last = afterLoss(&last.Succession, t.lostAt)
 	}
 	last.LostAt = max(last.LostAt, d.Replica.RestoredAt())
@@ -82,6 +88,7 @@ func (d *Decider) adopt() {
 		return
 	}
 	t.last, t.estate.shown = last, shown
+	t.before = past
 	if last.Open {
 		d.propose(&batch{Proposal: last})
 		t.adopted = true
@@ -101,8 +108,15 @@ func (d *Decider) propose(b *batch) {
 func (d *Decider) publish() {
 	t := &d.turn
 	b, name := &t.last, nameOf(d.home, t.last.Number)
-	for i := range b.Results {
-		d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)
+	if slices.ContainsFunc(b.Results, func(r wire.KeyRecord) bool { _, isHead := mvcc.HeadOf(&r.Record); return isHead }) {
+		b.Past.Merge(&t.before) // their pages may be in other logs
+	}
+	for _, pages := range [...]bool{false, true} {
+		for i := range b.Results {
+			if _, isPage := keyspace.PageOf(b.Results[i].Key); isPage == pages {
+				d.Replica.Log(b.Results[i].Key, b.Results[i].Record, b.Past)
+			}
+		}
 	}
 	receipts := d.receiptsOf(b)
 	position := d.log(receiptsKey(name), receipts, &wire.Proposal{Receipts: b.Receipts, Unchanged: b.Unchanged, AnyKey: b.AnyKey, Erasures: b.Erasures}, b.Past)

@@ -67,7 +67,7 @@ func (op *Op) describeCall() bool {
 	c, several := &op.call, len(op.Keys) > 1
 	c.Op, c.Token, c.Keys, c.MaxValue, c.Manner, c.Loader = op, &op.Token, op.Keys, op.MaxValue, 0, 0
 	switch {
-	case len(op.Keys) == 0 || len(op.Keys) > usual.MaxKeys || op.Transfer != 0 || op.Outlines:
+	case len(op.Keys) == 0 || len(op.Keys) > usual.MaxKeys || op.Transfer != 0 || op.Outlines || op.Excerpts:
 		return false
 	case op.Plain:
 		c.Manner = usual.Fresh

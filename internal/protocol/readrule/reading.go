@@ -33,6 +33,11 @@ type Reading struct {
 	// raise, unless zero, is the local time that a snapshot's view must reach; see expiry.go.
 	raise stamp.Time
 	store lendingStore
+	// These are for pages.go.
+	odd       []oddHead
+	pageKey   [32]byte
+	page      mvcc.Record
+	pageEntry mvcc.Entry
 }
 
 // Key is what a read has found of one key.
@@ -65,7 +70,7 @@ func (rd *Reading) Begin(id uint64, outcome wire.Outcome) *wire.Reply {
 // Open picks the view for a token that recovery has let pass.
 func (rd *Reading) Open(st *Standing, keys Versions, owner Owner, req *wire.Request) Opening {
 	rd.st, rd.keys, rd.owner, rd.req, rd.bytes, rd.early, rd.raise = st, keys, owner, req, 0, false, 0
-	rd.Shown, rd.Need = st.Unvetted, Needs(&st.Gap, &req.Cut)
+	rd.Shown, rd.Need, rd.odd = st.Unvetted, Needs(&st.Gap, &req.Cut), rd.odd[:0]
 	if st.liftsPastCut(&req.Cut) {
 		return Wait
 	}

@@ -25,6 +25,7 @@ func (rd *Reading) showTogether(hash uint64, key []byte) (kept bool) {
 	k.Entry = rd.keys.Show(hash, key, &rd.View, &k.Record, &rd.entry)
 	switch {
 	case published:
+		rd.awaitPages(batch, &rd.View)
 	case rd.req.Verb != wire.Snapshot:
 		rd.early = true
 	case rd.showBefore(hash, key, batch):
@@ -70,6 +71,7 @@ func (rd *Reading) showBefore(hash uint64, key []byte, batch decider.Publication
 		}
 		if k.Entry = rd.keys.Show(hash, key, &view, &k.Record, &rd.entry); k.Record.Version != result {
 			rd.Reply.Until.Limit(&rd.View.At)
+			rd.awaitPages(batch, &view)
 			return true
 		}
 	}

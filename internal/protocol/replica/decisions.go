@@ -130,7 +130,7 @@ func (s *decisions) Reflects(past *stamp.Vector) bool {
 func (s *decisions) HoldsAll(r stamp.Region) bool { return s.holdsAll(r) }
 
 func (s *decisions) Log(key []byte, record mvcc.Record, deps stamp.Vector) uint64 {
-	if !keyspace.Reserved(key) && pack.Promising(record.Value) {
+	if _, isHead := mvcc.HeadOf(&record); !isHead && !keyspace.Reserved(key) && pack.Promising(record.Value) {
 		if packed := s.env.Packer.Pack(record.Value, pack.Audience(s.regions)); packed != nil {
 			record.Value, record.Packed = packed, true
 		}

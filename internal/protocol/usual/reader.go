@@ -2,6 +2,7 @@ package usual
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
@@ -93,6 +94,9 @@ func (r *Reader) Read(l *LocalRead) bool {
 	r.end(l, &past, now)
 	return true
 }
+
+// Page returns one of the large collection that the last Read has found, if that was of one key.
+func (r *Reader) Page(name keyspace.PageName) []byte { return r.reading.Page(name) }
 
 func (r *Reader) end(l *LocalRead, past *stamp.Vector, now stamp.Time) {
 	t := l.Token

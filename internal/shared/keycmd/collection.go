@@ -18,43 +18,37 @@ import (
 //	SortedSet  member, score as the 8 big-endian bytes of a double  by score, and then by member
 //	List       element                                            from left to right
 //
-// There is no index. Every change copies and replicates the whole value, which costs more than a search.
+// There is no index. A large one is spread over pages, which have this form too; see paged.go.
 type collection struct {
 	of   Type
 	n    int
 	body []byte
 }
 
-// open returns the key's value, which is of that type or absent.
-func (r *Runner) open(t Type) collection {
-	_, size := binary.Uvarint(r.state.Value)
-	return collection{t, r.state.items(), r.state.Value[max(size, 0):]}
+// collectionOf reads a stored form.
+func collectionOf(t Type, value []byte) collection {
+	n, size := binary.Uvarint(value)
+	return collection{t, int(min(n, uint64(len(value)))), value[max(size, 0):]}
 }
 
-// items returns how many entries a value other than a string has.
+// items returns how many entries lie in a value itself.
 func (s *State) items() int {
 	if s.Type == String {
 		return 0
 	}
-	n, _ := binary.Uvarint(s.Value)
-	return int(min(n, uint64(len(s.Value))))
+	return collectionOf(s.Type, s.Value).n
 }
 
-// join makes the key's value of the parts. A value with no entries is deleted.
-func (r *Runner) join(parts ...collection) {
-	n, size := 0, binary.MaxVarintLen32
+func concatenate(t Type, parts ...collection) collection {
+	c, size := collection{of: t}, 0
 	for _, part := range parts {
-		n, size = n+part.n, size+len(part.body)
+		c.n, size = c.n+part.n, size+len(part.body)
 	}
-	if n == 0 {
-		r.remove()
-		return
-	}
-	value := binary.AppendUvarint(make([]byte, 0, size), uint64(n))
+	c.body = make([]byte, 0, size)
 	for _, part := range parts {
-		value = append(value, part.body...)
+		c.body = append(c.body, part.body...)
 	}
-	r.store(parts[0].of, value)
+	return c
 }
 
 func (c *collection) paired() bool { return c.of == Hash || c.of == SortedSet }
@@ -120,21 +114,6 @@ func (c collection) split(from, to int) (before, within, after collection) {
 	return before, within, after
 }
 
-// ranks turns Redis's range, which includes its end and counts from the right if negative, into split's.
-func (c *collection) ranks(first, last int64) (from, to int) {
-	n := int64(c.n)
-	if first < 0 {
-		first = max(0, first+n)
-	}
-	if last < 0 {
-		last += n
-	}
-	if last = min(last, n-1); first > last {
-		return 0, 0
-	}
-	return int(first), int(last + 1)
-}
-
 // entry is one that a command names.
 type entry struct {
 	name, value    []byte
@@ -151,19 +130,16 @@ func (e *entry) put(value []byte) (added bool) {
 	return added
 }
 
-// lookUp finds, in one pass, the entry named by every step'th of names. Equal names share an entry.
-func (c *collection) lookUp(names [][]byte, step int) []*entry {
+// nameEntries returns an absent entry for every step'th of names. Equal names share one, which a function finds.
+func nameEntries(names [][]byte, step int) (entries []*entry, distinct []entry, find func(name []byte) *entry) {
 	const fewNames = 8
 	count := (len(names) + step - 1) / step
-	if count == 1 {
-		return []*entry{c.find(names[0])}
-	}
-	entries, distinct := make([]*entry, count), make([]entry, 0, count)
+	entries, distinct = make([]*entry, count), make([]entry, 0, count)
 	var index map[string]*entry
 	if count > fewNames {
 		index = make(map[string]*entry, count)
 	}
-	find := func(name []byte) *entry {
+	find = func(name []byte) *entry {
 		if index != nil {
 			return index[string(name)]
 		}
@@ -184,6 +160,15 @@ func (c *collection) lookUp(names [][]byte, step int) []*entry {
 			}
 		}
 	}
+	return entries, distinct, find
+}
+
+// lookUp is that of contents, in one pass.
+func (c *collection) lookUp(names [][]byte, step int) []*entry {
+	if len(names) <= step {
+		return []*entry{c.find(names[0])}
+	}
+	entries, distinct, find := nameEntries(names, step)
 	for at, missing := 0, len(distinct); at < len(c.body) && missing > 0; {
 		name, value, next := c.entryAt(at)
 		if e := find(name); e != nil {
@@ -223,8 +208,8 @@ func (c *collection) skip(at int, name []byte) int {
 	return at
 }
 
-// save stores the collection with the changes that were made to its entries.
-func (r *Runner) save(c collection, entries ...*entry) {
+// with returns the parts that the collection has with the changes that were made to its entries, or nil if there are none.
+func (c *collection) with(entries ...*entry) []collection {
 	var old, fresh []*entry
 	for _, e := range entries {
 		if e.dirty && e.to > 0 {
@@ -236,7 +221,7 @@ func (r *Runner) save(c collection, entries ...*entry) {
 		e.dirty = false
 	}
 	if len(old)+len(fresh) == 0 {
-		return
+		return nil
 	}
 	slices.SortFunc(old, func(a, b *entry) int { return a.from - b.from })
 	// Only the sum of the parts' counts matters, so the first has that of all the unchanged entries.
@@ -249,10 +234,9 @@ func (r *Runner) save(c collection, entries ...*entry) {
 	}
 	parts = append(parts, collection{body: c.body[at:]})
 	if c.of == SortedSet {
-		r.join(insertInOrder(parts, fresh)...)
-	} else {
-		r.join(append(parts, collect(c.of, fresh...))...)
+		return insertInOrder(parts, fresh)
 	}
+	return append(parts, collect(c.of, fresh...))
 }
 
 func collect(t Type, entries ...*entry) collection {
@@ -261,29 +245,6 @@ func collect(t Type, entries ...*entry) collection {
 		c.add(e.name, e.value)
 	}
 	return c
-}
-
-// length is HLEN, SCARD, ZCARD and LLEN.
-func (r *Runner) length([][]byte) error { return r.replyInt(r.state.items()) }
-
-// has is HEXISTS and SISMEMBER.
-func (r *Runner) has(args [][]byte) error {
-	c := r.open(r.state.Type)
-	return r.replyBool(c.find(args[0]).present)
-}
-
-// drop is HDEL, SREM and ZREM.
-func (r *Runner) drop(args [][]byte) error {
-	c, dropped := r.open(r.state.Type), 0
-	entries := c.lookUp(args, 1)
-	for _, e := range entries {
-		if e.present {
-			e.present, e.dirty = false, true
-			dropped++
-		}
-	}
-	r.save(c, entries...)
-	return r.replyInt(dropped)
 }
 
 // replyNames replies with the first item of each entry.

@@ -14,14 +14,14 @@ func setFields(name string) handler {
 		if len(args)%2 != 0 {
 			return wrongArity(name)
 		}
-		hash, added := r.open(Hash), 0
+		hash, added := r.open(Hash, len(args)/2), 0
 		fields := hash.lookUp(args, 2)
 		for i, field := range fields {
 			if field.put(args[2*i+1]) {
 				added++
 			}
 		}
-		r.save(hash, fields...)
+		hash.save(fields...)
 		r.changed = true // as in Redis, a WATCH sees it even if the values are the same
 		if name == "hmset" {
 			return r.replyOK()
@@ -31,21 +31,21 @@ func setFields(name string) handler {
 }
 
 func (r *Runner) setNewField(args [][]byte) error {
-	hash := r.open(Hash)
-	field := hash.find(args[0])
+	hash := r.open(Hash, 1)
+	field := find(hash, args[0])
 	added := !field.present && field.put(args[1])
-	r.save(hash, field)
+	hash.save(field)
 	return r.replyBool(added)
 }
 
 func (r *Runner) getField(args [][]byte) error {
-	hash := r.open(Hash)
-	field := hash.find(args[0])
+	hash := r.open(Hash, 1)
+	field := find(hash, args[0])
 	return r.replyText(field.value, field.present)
 }
 
 func (r *Runner) getFields(args [][]byte) error {
-	hash, size := r.open(Hash), 0
+	hash, size := r.open(Hash, len(args)), 0
 	r.out = r.out.Array(len(args))
 	for _, field := range hash.lookUp(args, 1) {
 		if size += len(field.value); size > MaxReplyBytes { // a field may be named again and again
@@ -58,12 +58,12 @@ func (r *Runner) getFields(args [][]byte) error {
 }
 
 func (r *Runner) fieldLength(args [][]byte) error {
-	hash := r.open(Hash)
-	return r.replyInt(len(hash.find(args[0]).value))
+	hash := r.open(Hash, 1)
+	return r.replyInt(len(find(hash, args[0]).value))
 }
 
 func (r *Runner) getAllFields([][]byte) error {
-	hash := r.open(Hash)
+	hash := r.open(Hash, 0).whole()
 	r.out = slices.Grow(r.out.header(kindMap, hash.n), 2*hash.n+len(hash.body))
 	for field, value := range hash.all {
 		r.out = r.out.Bulk(field).Bulk(value)
@@ -71,10 +71,12 @@ func (r *Runner) getAllFields([][]byte) error {
 	return nil
 }
 
-func (r *Runner) fieldNames([][]byte) error { return r.replyNames(kindArray, r.open(Hash), false) }
+func (r *Runner) fieldNames([][]byte) error {
+	return r.replyNames(kindArray, r.open(Hash, 0).whole(), false)
+}
 
 func (r *Runner) fieldValues([][]byte) error {
-	hash := r.open(Hash)
+	hash := r.open(Hash, 0).whole()
 	r.out = r.out.Array(hash.n)
 	for _, value := range hash.all {
 		r.out = r.out.Bulk(value)
@@ -87,8 +89,8 @@ func (r *Runner) incrField(args [][]byte) error {
 	if !ok {
 		return ErrNotInteger
 	}
-	hash := r.open(Hash)
-	field := hash.find(args[0])
+	hash := r.open(Hash, 1)
+	field := find(hash, args[0])
 	n, ok := resp.ParseInt(orZero(field.value, field.present))
 	if !ok {
 		return errors.New("ERR hash value is not an integer")
@@ -98,14 +100,14 @@ func (r *Runner) incrField(args [][]byte) error {
 		return err
 	}
 	field.put(strconv.AppendInt(nil, n, 10))
-	r.save(hash, field)
+	hash.save(field)
 	r.out = r.out.Int(n)
 	return nil
 }
 
 func (r *Runner) incrFieldByFloat(args [][]byte) error {
-	hash := r.open(Hash)
-	field := hash.find(args[0])
+	hash := r.open(Hash, 1)
+	field := find(hash, args[0])
 	n, step := r.parseDecimal(orZero(field.value, field.present)), r.parseDecimal(args[1])
 	switch {
 	case step == nil:
@@ -119,6 +121,6 @@ func (r *Runner) incrFieldByFloat(args [][]byte) error {
 		return err
 	}
 	field.put(sum)
-	r.save(hash, field)
+	hash.save(field)
 	return r.replyText(sum, true)
 }

@@ -9,7 +9,9 @@
 //	replies                    reply
 //	any type                   keys, lifetime
 //	strings                    strings, numbers
-//	other types                collection for their format; hash, set, sortedset, ranges, list, scan, stored
+//	other types                hash, set, sortedset, ranges, list, scan, stored
+//	what those work on         contents; collection for a small value's format
+//	large collections          paged, tree, pages, excerpt, parts
 package keycmd
 
 import (
@@ -17,12 +19,15 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 const (
-	// MaxValueBytes limits a value that a command writes, since every change is replicated whole.
+	// MaxValueBytes limits a value that a command writes in one piece, and what it reads of a large collection.
 	MaxValueBytes = 1 << 20
+	// MaxCollectionBytes limits all the entries of a large collection, which an export holds in one piece.
+	MaxCollectionBytes = 512 << 20
 	// MaxCommandBytes lets SET IFEQ replace one full value with another.
 	MaxCommandBytes = 2*MaxValueBytes + 64<<10
 	// MaxReplyBytes lets a reply list a full value of the shortest items.
@@ -92,6 +97,10 @@ type Call struct {
 	Now stamp.Time
 	// Other, unless nil, returns the state of another key of the same tag. Its error breaks the call.
 	Other func(key []byte) (State, error)
+	// Page, unless nil, returns a page of a large collection, or nil if there is none. Its bytes must be good for one command.
+	Page func(keyspace.PageName) []byte
+	// NewCollection returns a name that no collection of the shard has had. If it is nil, none becomes large.
+	NewCollection func() uint64
 }
 
 // These read as Redis's do, because clients and their users look for the words.
@@ -113,6 +122,8 @@ var (
 // A Runner runs commands, one at a time. The zero Runner refuses scripts.
 type Runner struct {
 	Scripts Interpreter
+	// Sizes, unless zero, replace the usual ones.
+	Sizes Sizes
 
 	call Call
 	// effects has the keys that it has used. State and the three flags are those of the one at.
@@ -127,6 +138,9 @@ type Runner struct {
 	// broken is the limit that the call has passed, which undoes all of it.
 	broken error
 	words  [][]byte
+	pager  pager
+	// building says that a value in one piece may be as long as a large collection.
+	building bool
 	// sources has the call's different scripts, and preparing is the work to compile them and set them up.
 	sources   [][]byte
 	preparing int
@@ -142,11 +156,12 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 	r.effects, r.at = append(r.effects[:0], Effect{Key: call.Key, before: s}), 0
 	r.call, r.state, r.changed, r.deleted, r.out, r.work, r.broken = call, s, false, false, dst, 0, nil
 	r.preparing, r.retimed = 0, false
+	r.pager.reset()
 	r.runOne(call.Command)
 	if len(r.out)-len(dst) > MaxReplyBytes {
 		r.broken = errLargeReply
 	}
-	r.endKeys()
+	r.endKeys(len(r.out) - len(dst))
 	if reply = r.out; r.broken != nil {
 		reply = reply[:len(dst)].Error(r.broken.Error())
 	}
@@ -158,7 +173,7 @@ func (r *Runner) Run(dst Reply, call Call, s State) (reply Reply, next State, ch
 // Work estimates how many nanoseconds the last Run took.
 func (r *Runner) Work() int { return r.work }
 
-// Preparing estimates how many more it took to compile its scripts, and set them up.
+// Preparing estimates how many more it took to compile its scripts and set them up, and will take to publish its pages.
 func (r *Runner) Preparing() int { return r.preparing }
 
 // runOne runs a transaction, a script, or a command of the table.
@@ -195,6 +210,7 @@ func (r *Runner) runSpec(spec *Spec, args [][]byte) {
 	}
 	r.work += workPerCommand + workPerArg*len(args) + workPerItem*r.state.items() + len(r.state.Value)/bytesPerWork
 	start := len(r.out)
+	r.pager.reads = 0
 	var err error
 	if !r.state.Found || spec.on == anyType || spec.on == r.state.Type {
 		err = spec.run(r, args)
@@ -223,7 +239,7 @@ func (r *Runner) mismatch(spec *Spec, args [][]byte) error {
 
 // store replaces the value, and keeps its TTL.
 func (r *Runner) store(t Type, value []byte) {
-	if len(value) > MaxValueBytes {
+	if len(value) > MaxValueBytes && (!r.building || len(value) > MaxCollectionBytes) {
 		r.broken = ErrLargeValue
 		return
 	}

@@ -13,30 +13,32 @@ type end bool
 
 const left, right end = false, true
 
-// take returns up to n entries from one end, and the others.
-func (c collection) take(n int, from end) (taken, kept collection) {
-	if from == left {
-		return c.cut(n)
+// take removes up to n entries from one end.
+func take(c contents, n int, from end) collection {
+	first, to := 0, min(n, c.size())
+	if from == right {
+		first, to = c.size()-to, c.size()
 	}
-	kept, taken = c.cut(max(c.n-n, 0))
-	return taken, kept
+	taken := c.slice(first, to)
+	cutOut(c, first, to)
+	return taken
 }
 
 func push(to end, creates bool) handler {
 	return func(r *Runner, args [][]byte) error {
-		list, added := r.open(List), collection{of: List}
+		list, added := r.open(List, 0), collection{of: List}
 		switch {
-		case list.n == 0 && !creates:
+		case list.size() == 0 && !creates:
 		case to == left:
 			for _, element := range slices.Backward(args) {
 				added.add(element, nil)
 			}
-			r.join(added, list)
+			list.splice(0, 0, added)
 		default:
 			for _, element := range args {
 				added.add(element, nil)
 			}
-			r.join(list, added)
+			list.splice(list.size(), list.size(), added)
 		}
 		return r.length(nil)
 	}
@@ -51,14 +53,12 @@ func pop(name string, from end) handler {
 		if err != nil {
 			return err
 		}
-		taken, kept := r.open(List).take(count, from)
-		if taken.n > 0 {
-			r.join(kept)
-		}
+		found := r.state.Found
+		taken := take(r.open(List, 0), count, from)
 		switch {
 		case len(args) == 0:
 			return r.replyFirst(taken)
-		case taken.n+kept.n == 0:
+		case !found:
 			r.out = r.out.NullArray()
 			return nil
 		}
@@ -66,52 +66,66 @@ func pop(name string, from end) handler {
 	}
 }
 
-// splitList splits the list at the range in the arguments.
-func (r *Runner) splitList(args [][]byte) (before, within, after collection, err error) {
+// openRange returns the list, and the ranks of the range in the arguments.
+func (r *Runner) openRange(args ...[]byte) (list contents, from, to int, err error) {
 	first, last, err := parseTwoInts(args)
-	list := r.open(List)
-	before, within, after = list.split(list.ranks(first, last))
-	return before, within, after, err
+	list = r.open(List, 0)
+	from, to = ranks(list.size(), first, last)
+	return list, from, to, err
 }
 
 func (r *Runner) listRange(args [][]byte) error {
-	_, within, _, err := r.splitList(args)
+	list, from, to, err := r.openRange(args...)
 	if err != nil {
 		return err
 	}
-	return r.replyNames(kindArray, within, false)
+	return r.replyNames(kindArray, list.slice(from, to), false)
 }
 
 func (r *Runner) trim(args [][]byte) error {
-	_, within, _, err := r.splitList(args)
+	list, from, to, err := r.openRange(args...)
 	if err != nil {
 		return err
 	}
-	if within.n < r.state.items() {
-		r.join(within)
+	if !r.keepsRange(list, from, to) {
+		cutOut(list, to, list.size())
+		cutOut(r.open(List, 0), 0, from)
 	}
 	return r.replyOK()
 }
 
+// keepsRange reports whether it has built a large list anew from a small part of its middle.
+func (r *Runner) keepsRange(list contents, from, to int) bool {
+	p, isPaged := list.(*paged)
+	if !isPaged || min(from, p.size()-to) <= r.sizes().Many {
+		return false
+	}
+	kept, fits := p.gather(from, to, r.sizes().Whole)
+	if fits {
+		r.join(kept)
+	}
+	return fits
+}
+
 func (r *Runner) element(args [][]byte) error {
-	_, within, _, err := r.splitList([][]byte{args[0], args[0]})
+	list, from, to, err := r.openRange(args[0], args[0])
 	if err != nil && r.state.Found {
 		return err
 	}
-	return r.replyFirst(within)
+	return r.replyFirst(list.slice(from, to))
 }
 
 func (r *Runner) setElement(args [][]byte) error {
-	before, within, after, err := r.splitList([][]byte{args[0], args[0]})
+	list, from, to, err := r.openRange(args[0], args[0])
 	switch {
 	case !r.state.Found:
 		return errors.New("ERR no such key")
 	case err != nil:
 		return err
-	case within.n == 0:
+	case from == to:
 		return errors.New("ERR index out of range")
 	}
-	r.join(before, collect(List, &entry{name: args[1]}), after)
+	list.splice(from, to, collect(List, &entry{name: args[1]}))
 	return r.replyOK()
 }
 
@@ -120,23 +134,51 @@ func (r *Runner) removeElements(args [][]byte) error {
 	if !ok {
 		return ErrNotInteger
 	}
-	list, matches := r.open(List), int64(0)
-	for element := range list.all {
-		if bytes.Equal(element, args[1]) {
+	wanted, removed := maxEntries, 0
+	if count != 0 && count > -maxEntries && count < maxEntries {
+		wanted = int(max(count, -count))
+	}
+	// Seen counts the entries that it has kept, from the end at which it began.
+	for seen := 0; removed < wanted && r.broken == nil; {
+		list := r.open(List, 0)
+		if seen >= list.size() {
+			break
+		}
+		from, to := seen, list.size()
+		piece, first := list.piece(seen)
+		if count < 0 {
+			from, to = 0, list.size()-seen
+			piece, first = list.piece(to - 1)
+		}
+		from, to = max(from, first), min(to, first+piece.n)
+		_, piece, _ = piece.split(from-first, to-first)
+		kept := piece.without(args[1], wanted-removed, end(count < 0))
+		if seen, removed = seen+kept.n, removed+piece.n-kept.n; kept.n < piece.n {
+			list.splice(from, to, kept)
+		}
+	}
+	return r.replyInt(removed)
+}
+
+// without leaves out up to so many of a list's elements that equal one, from one end.
+func (c collection) without(unwanted []byte, most int, from end) collection {
+	matches := 0
+	for element := range c.all {
+		if bytes.Equal(element, unwanted) {
 			matches++
 		}
 	}
-	kept, seen := collection{of: List}, int64(0)
-	for element := range list.all {
-		if bytes.Equal(element, args[1]) {
-			if seen++; count == 0 || seen <= count || count < 0 && seen > matches+count {
+	if matches == 0 {
+		return c
+	}
+	kept, seen := collection{of: List}, 0
+	for element := range c.all {
+		if bytes.Equal(element, unwanted) {
+			if seen++; from == left && seen <= most || from == right && seen > matches-most {
 				continue
 			}
 		}
 		kept.add(element, nil)
 	}
-	if kept.n < list.n {
-		r.join(kept)
-	}
-	return r.replyInt(list.n - kept.n)
+	return kept
 }

@@ -37,28 +37,23 @@ func (q *query) parse(options [][]byte) (err error) {
 	return err
 }
 
-// split splits the key's set at the range in the first two arguments.
-func (q *query) split(r *Runner, args [][]byte) (before, within, after collection, err error) {
-	var from, to int
-	set := r.open(SortedSet)
+// ranks returns those of the range in the first two arguments.
+func (q *query) ranks(r *Runner, set contents, args [][]byte) (from, to int, err error) {
 	switch {
 	case !q.byScore:
-		var first, last int64
-		first, last, err = parseTwoInts(args)
-		if from, to = set.ranks(first, last); q.backward {
-			from, to = set.n-to, set.n-from
+		first, last, err := parseTwoInts(args)
+		if from, to = ranks(set.size(), first, last); q.backward {
+			from, to = set.size()-to, set.size()-from
 		}
+		return from, to, err
 	case q.backward:
-		from, to, err = r.ranksOfScores(set, args[1], args[0])
-	default:
-		from, to, err = r.ranksOfScores(set, args[0], args[1])
+		return r.ranksOfScores(set, args[1], args[0])
 	}
-	before, within, after = set.split(from, to)
-	return before, within, after, err
+	return r.ranksOfScores(set, args[0], args[1])
 }
 
 // ranksOfScores is ranks for two scores. One that follows "(" is left out.
-func (r *Runner) ranksOfScores(c collection, lowText, highText []byte) (from, to int, err error) {
+func (r *Runner) ranksOfScores(c contents, lowText, highText []byte) (from, to int, err error) {
 	lowText, aboveLow := bytes.CutPrefix(lowText, []byte("("))
 	highText, belowHigh := bytes.CutPrefix(highText, []byte("("))
 	low, okLow := r.parseScore(lowText)
@@ -66,31 +61,34 @@ func (r *Runner) ranksOfScores(c collection, lowText, highText []byte) (from, to
 	if !okLow || !okHigh {
 		return 0, 0, errors.New("ERR min or max is not a float")
 	}
-	for _, value := range c.all {
-		score := scoreOf(value)
-		if score > high || belowHigh && score == high {
-			break
-		}
-		if to++; score < low || aboveLow && score == low {
-			from++
-		}
+	first, end := orderOf(low), orderOf(high)
+	if aboveLow {
+		first++
 	}
-	return from, to, nil
+	if !belowHigh {
+		end++
+	}
+	to = c.below(end)
+	return min(c.below(first), to), to, nil
 }
 
-// limit applies LIMIT.
-func (q *query) limit(c collection) collection {
+// limit applies LIMIT to some ranks.
+func (q *query) limit(from, to int) (int, int) {
 	switch {
 	case !q.limited || !q.byScore:
-		return c
+		return from, to
 	case q.offset < 0:
-		return collection{}
+		return 0, 0
 	}
-	_, c = c.take(int(min(q.offset, int64(c.n))), end(q.backward))
+	skipped := int(min(q.offset, int64(to-from)))
+	count := to - from - skipped
 	if q.count >= 0 {
-		c, _ = c.take(int(min(q.count, int64(c.n))), end(q.backward))
+		count = int(min(q.count, int64(count)))
 	}
-	return c
+	if q.backward {
+		return to - skipped - count, to - skipped
+	}
+	return from + skipped, from + skipped + count
 }
 
 func listScored(start query) handler {
@@ -99,20 +97,20 @@ func listScored(start query) handler {
 		if err := q.parse(args[2:]); err != nil {
 			return err
 		}
-		_, within, _, err := q.split(r, args)
+		set := r.open(SortedSet, 0)
+		from, to, err := q.ranks(r, set, args)
 		switch {
 		case err != nil:
 			return err
 		case q.withScores:
-			return r.replyScored(q.limit(within), q.backward)
+			return r.replyScored(set.slice(q.limit(from, to)), q.backward)
 		}
-		return r.replyNames(kindArray, q.limit(within), q.backward)
+		return r.replyNames(kindArray, set.slice(q.limit(from, to)), q.backward)
 	}
 }
 
 func (r *Runner) countScored(args [][]byte) error {
-	set := r.open(SortedSet)
-	from, to, err := r.ranksOfScores(set, args[0], args[1])
+	from, to, err := r.ranksOfScores(r.open(SortedSet, 0), args[0], args[1])
 	if err != nil {
 		return err
 	}
@@ -121,13 +119,12 @@ func (r *Runner) countScored(args [][]byte) error {
 
 func removeScored(q query) handler {
 	return func(r *Runner, args [][]byte) error {
-		before, within, after, err := q.split(r, args)
+		set := r.open(SortedSet, 0)
+		from, to, err := q.ranks(r, set, args)
 		if err != nil {
 			return err
 		}
-		if within.n > 0 {
-			r.join(before, after)
-		}
-		return r.replyInt(within.n)
+		cutOut(set, from, to)
+		return r.replyInt(to - from)
 	}
 }

@@ -8,22 +8,32 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
-// scan makes HSCAN, SSCAN and ZSCAN. They give every match in one page, as Redis's do for a small value.
+var errCursor = errors.New("ERR invalid cursor")
+
+// scanOptions are those of HSCAN, SSCAN and ZSCAN.
+type scanOptions struct {
+	pattern   []byte
+	count     int
+	namesOnly bool
+}
+
+// scan makes those. They give every match in one step, as Redis's do for a small value, unless that has over Sizes.Whole.
 func scan(t Type) handler {
 	return func(r *Runner, args [][]byte) error {
-		if _, err := strconv.ParseUint(string(args[0]), 10, 64); err != nil {
-			return errors.New("ERR invalid cursor")
+		cursor, err := strconv.ParseUint(string(args[0]), 10, 64)
+		if err != nil {
+			return errCursor
 		}
-		c := r.open(t)
-		pattern, namesOnly, err := parseScanOptions(t, args[1:])
-		if err == nil && pattern != nil {
-			c, err = r.matching(c, pattern)
+		o, err := parseScanOptions(t, args[1:])
+		c, cursor := r.step(t, cursor, o.count)
+		if err == nil && o.pattern != nil {
+			c, err = r.matching(c, o.pattern)
 		}
 		if err != nil && r.state.Found {
 			return err
 		}
-		r.out = r.out.Array(2).Bulk([]byte("0"))
-		if namesOnly {
+		r.out = r.out.Array(2).Bulk(strconv.AppendUint(nil, cursor, 10))
+		if o.namesOnly {
 			return r.replyNames(kindArray, c, false)
 		}
 		r.out = r.out.Array(2 * c.n)
@@ -38,25 +48,37 @@ func scan(t Type) handler {
 	}
 }
 
-func parseScanOptions(t Type, args [][]byte) (pattern []byte, namesOnly bool, err error) {
-	for ; len(args) > 0; args = args[1:] {
+// stepBytes is about the most that one step takes of a large collection.
+const stepBytes = 256 << 10
+
+func (r *Runner) step(t Type, cursor uint64, count int) (_ collection, next uint64) {
+	c := r.open(t, 0)
+	if p, isPaged := c.(*paged); isPaged && p.bytes > uint64(r.sizes().Whole) {
+		return p.scan(cursor, count, stepBytes)
+	}
+	return c.whole(), 0
+}
+
+func parseScanOptions(t Type, args [][]byte) (o scanOptions, err error) {
+	for o = (scanOptions{count: 10, namesOnly: t == Set}); len(args) > 0; args = args[1:] {
 		switch word := args[0]; {
 		case t == Hash && is(word, "NOVALUES"), t == SortedSet && is(word, "NOSCORES"):
-			namesOnly = true
+			o.namesOnly = true
 		case len(args) > 1 && is(word, "MATCH"):
-			pattern, args = args[1], args[1:]
+			o.pattern, args = args[1], args[1:]
 		case len(args) > 1 && is(word, "COUNT"):
-			if count, ok := resp.ParseInt(args[1]); !ok {
-				return nil, false, ErrNotInteger
+			count, ok := resp.ParseInt(args[1])
+			if !ok {
+				return o, ErrNotInteger
 			} else if count < 1 {
-				return nil, false, ErrSyntax
+				return o, ErrSyntax
 			}
-			args = args[1:]
+			o.count, args = int(min(count, maxEntries)), args[1:]
 		default:
-			return nil, false, ErrSyntax
+			return o, ErrSyntax
 		}
 	}
-	return pattern, namesOnly || t == Set, nil
+	return o, nil
 }
 
 func (r *Runner) matching(c collection, pattern []byte) (collection, error) {

@@ -8,21 +8,21 @@ import (
 )
 
 func (r *Runner) addMembers(args [][]byte) error {
-	set, added := r.open(Set), 0
+	set, added := r.open(Set, len(args)), 0
 	members := set.lookUp(args, 1)
 	for _, member := range members {
 		if member.put(nil) {
 			added++
 		}
 	}
-	r.save(set, members...)
+	set.save(members...)
 	return r.replyInt(added)
 }
 
-func (r *Runner) members([][]byte) error { return r.replyNames(kindSet, r.open(Set), false) }
+func (r *Runner) members([][]byte) error { return r.replyNames(kindSet, r.open(Set, 0).whole(), false) }
 
 func (r *Runner) areMembers(args [][]byte) error {
-	set := r.open(Set)
+	set := r.open(Set, len(args))
 	r.out = r.out.Array(len(args))
 	for _, member := range set.lookUp(args, 1) {
 		r.out = r.out.bool(member.present)
@@ -42,7 +42,7 @@ func parseCount(args [][]byte) (int, error) {
 	if !ok || n < 0 {
 		return 0, errors.New("ERR value is out of range, must be positive")
 	}
-	return int(min(n, MaxValueBytes)), nil
+	return int(min(n, maxEntries)), nil
 }
 
 // popMembers is SPOP. The time seeds its choice, so that a command has one outcome.
@@ -51,18 +51,8 @@ func (r *Runner) popMembers(args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	set, taken, kept := r.open(Set), collection{of: Set}, collection{of: Set}
-	random := rand.New(rand.NewPCG(uint64(r.call.Now), uint64(set.n)))
-	for member := range set.all {
-		if random.IntN(set.n-taken.n-kept.n) < count-taken.n {
-			taken.add(member, nil)
-		} else {
-			kept.add(member, nil)
-		}
-	}
-	if taken.n > 0 {
-		r.join(kept)
-	}
+	set := r.open(Set, count)
+	taken := set.popRandom(count, rand.New(rand.NewPCG(uint64(r.call.Now), uint64(set.size()))))
 	if len(args) == 0 {
 		return r.replyFirst(taken)
 	}

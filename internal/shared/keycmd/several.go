@@ -156,11 +156,15 @@ func (r *Runner) fetch(key []byte) error {
 	if err := checkFellow(r.call.Key, key, len(r.effects)); err != nil {
 		return err
 	}
-	switch {
-	case r.call.Other == nil:
-		return ErrUndeclared
-	case keyspace.Reserved(key) || len(key) > keyspace.MaxKeyBytes:
+	if r.call.Other != nil && (keyspace.Reserved(key) || len(key) > keyspace.MaxKeyBytes) {
 		return errBadKey
+	}
+	return r.fetchAny(key)
+}
+
+func (r *Runner) fetchAny(key []byte) error {
+	if r.call.Other == nil {
+		return ErrUndeclared
 	}
 	s, err := r.call.Other(key)
 	if err == nil {
@@ -180,7 +184,7 @@ func (s State) at(now stamp.Time) State {
 }
 
 // endKeys completes the Effects, and undoes them if the call is broken.
-func (r *Runner) endKeys() {
+func (r *Runner) endKeys(replyBytes int) {
 	r.leaveKey()
 	written := 0
 	for i := range r.effects {
@@ -190,6 +194,12 @@ func (r *Runner) endKeys() {
 	}
 	if written > MaxValueBytes && r.broken == nil {
 		r.broken = errLargeValues
+	}
+	if written+r.pager.bytes+replyBytes > maxDecidedBytes {
+		r.breakWith(errManyEntries)
+	}
+	if r.pager.lent = nil; r.broken != nil {
+		r.pager.reset()
 	}
 	for i := 0; r.broken != nil && i < len(r.effects); i++ {
 		e := &r.effects[i]

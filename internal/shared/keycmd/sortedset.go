@@ -18,6 +18,14 @@ func scoreOf(value []byte) float64 {
 	return math.Float64frombits(binary.BigEndian.Uint64(value))
 }
 
+// orderOf returns a number that sorts as a score does.
+func orderOf(score float64) uint64 {
+	if score < 0 {
+		return ^math.Float64bits(score)
+	}
+	return math.Float64bits(score) | 1<<63
+}
+
 func (e *entry) putScore(score float64) {
 	if score == 0 {
 		score = 0 // not -0
@@ -91,8 +99,9 @@ func (r *Runner) incrScore(args [][]byte) error { return r.putScores(addOptions{
 
 // putScores takes pairs of a score and a member.
 func (r *Runner) putScores(o addOptions, args [][]byte) error {
-	set, counted, skipped := r.open(SortedSet), 0, false
-	members, limit := set.lookUp(args[1:], 2), max(r.work, 0)+maxWork
+	set, counted, skipped := r.open(SortedSet, len(args)/2), 0, false
+	members := set.lookUp(args[1:], 2)
+	limit := max(r.work, 0) + maxWork
 	for i, member := range members {
 		score, ok := r.parseScore(args[2*i])
 		old := scoreOf(member.value)
@@ -114,7 +123,7 @@ func (r *Runner) putScores(o addOptions, args [][]byte) error {
 		}
 		member.putScore(score)
 	}
-	r.save(set, members...)
+	set.save(members...)
 	if !o.incr {
 		return r.replyInt(counted)
 	}
@@ -131,7 +140,7 @@ func (r Reply) scoreOrNull(value []byte, found bool) Reply {
 }
 
 func (r *Runner) score(args [][]byte) error {
-	set := r.open(SortedSet)
+	set := r.open(SortedSet, len(args))
 	for _, member := range set.lookUp(args, 1) {
 		r.out = r.out.scoreOrNull(member.value, member.present)
 	}
@@ -145,14 +154,15 @@ func (r *Runner) scores(args [][]byte) error {
 
 func rank(from end) handler {
 	return func(r *Runner, args [][]byte) error {
-		i := 0
-		for member := range r.open(SortedSet).inOrder(from == right) {
-			if bytes.Equal(member, args[0]) {
-				return r.replyInt(i)
-			}
-			i++
+		set := r.open(SortedSet, 1)
+		i, found := set.rankOf(args[0])
+		if !found {
+			return r.replyText(nil, false)
 		}
-		return r.replyText(nil, false)
+		if from == right {
+			i = set.size() - 1 - i
+		}
+		return r.replyInt(i)
 	}
 }
 
@@ -162,10 +172,7 @@ func popScored(from end) handler {
 		if err != nil {
 			return err
 		}
-		taken, kept := r.open(SortedSet).take(count, from)
-		if taken.n > 0 {
-			r.join(kept)
-		}
+		taken := take(r.open(SortedSet, count), count, from)
 		if len(args) > 0 || taken.n == 0 {
 			return r.replyScored(taken, from == right)
 		}

@@ -14,7 +14,7 @@ var builders = [...]handler{Hash: setFields("hset"), Set: (*Runner).addMembers, 
 
 // Build returns the value that HSET, SADD, ZADD or RPUSH makes of its arguments, of which there must be some.
 func Build(t Type, args [][]byte) ([]byte, error) {
-	r := Runner{work: math.MinInt} // with no limit
+	r := Runner{work: math.MinInt, building: true} // with no limit
 	err := builders[t](&r, args)
 	return r.state.Value, errors.Join(err, r.broken)
 }
@@ -65,19 +65,23 @@ func Within(t Type, part, whole []byte) bool {
 	return true
 }
 
-func collectionOf(t Type, value []byte) collection {
-	return (&Runner{state: State{Type: t, Value: value}}).open(t)
-}
-
-// put is PUT type value [option ...]: SET for a value of any type.
+// put is PUT type value [option ...]: SET for a value of any type. For a large one, see parts.go.
 func (r *Runner) put(args [][]byte) error {
 	t, known := ParseType(args[0])
 	r.work += workPerArg * len(args[1])
 	switch {
 	case len(args[1]) > MaxValueBytes:
 		return ErrLargeValue
+	case known && len(args[1]) == 0 && len(args) > 2 && is(args[2], "STAGED"):
+		return r.putStaged(t, args[3:])
 	case !known || !wellFormed(t, args[1]):
 		return fmt.Errorf("ERR the value is not the stored form of a %.16q", args[0])
+	case len(args) > 2 && is(args[2], "STAGE"):
+		return r.stage(t, collectionOf(t, args[1]), args[3:])
 	}
-	return r.setAs(t, args[1:])
+	err := r.setAs(t, args[1:])
+	if s := &r.state; s.Replaced && s.Type != String && !s.Paged() && len(s.Value) > r.sizes().Large {
+		r.join(collectionOf(s.Type, s.Value))
+	}
+	return err
 }

@@ -140,6 +140,7 @@ func init() {
 	writer(List, "ltrim", 4, (*Runner).trim)
 
 	writer(anyType, "put", -4, (*Runner).put)
+	reader(anyType, "wp.part", 3, (*Runner).part)
 }
 
 // Specs returns every command. The caller must not change them.

@@ -16,7 +16,7 @@
 //   - Records that come settled: put, early, inorder.
 //   - Fills: fill, absence, hint, lead, loaded, forgot. Messages: steps, message. Changes of TTL: retime. Decisions: decided, dates.
 //   - Atomic writes: marks, markqueue, resentmarks, retimingmarks, opencommits.
-//   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent.
+//   - Freeing memory: reclaim, sweep, calendar, evict, frequency, recent. That of large collections: pages.
 //   - Telling the feed of changes: tap.
 //   - Speed and limits: warm, tunables.
 package mvcc

@@ -24,6 +24,7 @@ type Kept struct {
 	Forgot, HasEvicted    bool
 	FirstLapse, Forgotten stamp.Time
 	DerivedUpTo           stamp.Time
+	Collections           map[uint64]*Collection
 }
 
 type keptCalendar []stamp.Time
@@ -59,6 +60,7 @@ func (s *Store) Keep() Kept {
 		Expiries: s.expiries.keep(), Lapses: s.lapses.keep(),
 		Open:   slices.AppendSeq(slices.Collect(maps.Keys(s.open.commits)), maps.Keys(s.open.marked.byName)),
 		Forgot: s.Forgot, HasEvicted: s.HasEvicted, FirstLapse: s.firstLapse, Forgotten: s.joiner.forgotten, DerivedUpTo: s.derivedUpTo,
+		Collections: s.collections.byName,
 	}
 	slices.Sort(k.Open)
 	s.Clear()
@@ -73,6 +75,7 @@ func (s *Store) Resume(k *Kept) {
 	s.expiries, s.lapses = k.Expiries.sweeper(), k.Lapses.sweeper()
 	s.chargeCalendars()
 	s.derivedUpTo = k.DerivedUpTo
+	s.collections.resume(k.Collections)
 	s.Forgot, s.HasEvicted, s.firstLapse, s.joiner.forgotten = k.Forgot, k.HasEvicted, k.FirstLapse, k.Forgotten
 	for _, name := range k.Open {
 		key := []byte(name)

@@ -17,8 +17,20 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
-// maxLineBytes has room for the largest value, with each byte escaped.
-const maxLineBytes = 7 * keyspace.MaxValueBytes
+const (
+	// maxLineBytes has room for the largest string, with each byte escaped, and maxTypedLineBytes for the largest collection in base64.
+	maxLineBytes      = 7 * keyspace.MaxValueBytes
+	maxTypedLineBytes = keycmd.MaxCollectionBytes / 2 * 3
+)
+
+// splitLines lets a line be longer than maxLineBytes only if a type follows its key.
+func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	advance, line, err = bufio.ScanLines(data, atEOF)
+	if advance == 0 && len(data) >= maxLineBytes && !bytes.Contains(data[:8*keyspace.MaxKeyBytes], []byte(`"type"`)) {
+		err = bufio.ErrTooLong
+	}
+	return advance, line, err
+}
 
 // line is a row as it is written. A value that is not a string is stored as its JSON.
 // A key or value that is not UTF-8 is written in base64 instead.
@@ -55,7 +67,8 @@ func ReadExport(input io.Reader) iter.Seq2[transfer.Row, error] {
 func read(input io.Reader, export bool, rowOf func(*line) (transfer.Row, error)) iter.Seq2[transfer.Row, error] {
 	return func(yield func(transfer.Row, error) bool) {
 		lines := bufio.NewScanner(textfile.Decode(input))
-		lines.Buffer(make([]byte, 64<<10), maxLineBytes)
+		lines.Buffer(make([]byte, 64<<10), maxTypedLineBytes)
+		lines.Split(splitLines)
 		number, parser := 1, newParser()
 		rows, whole := 0, false
 		for ; lines.Scan(); number++ {

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
@@ -50,7 +51,7 @@ func (w *Writer) Write(row *transfer.Row) error {
 	} else {
 		l.KeyBase64 = []byte(row.Key)
 	}
-	if utf8.Valid(row.Value) {
+	if len(row.Value) <= keyspace.MaxValueBytes && utf8.Valid(row.Value) { // escapes could make a larger one too long to read
 		l.Value = new(string(row.Value))
 	} else {
 		l.ValueBase64 = row.Value

@@ -131,7 +131,7 @@ class AsyncDecisions:
         return bool(await self._commands.do(key, ["PERSIST"], write_id))
 
     async def hset(self, key: str, fields: Mapping[str, Value], *, write_id: MessageId | None = None) -> int:
-        """Stores fields in a hash, and tells how many are new. A hash is one value of up to 1 MiB, with one TTL."""
+        """Stores fields in a hash, and tells how many are new. A hash has one TTL, for all its entries."""
         if not isinstance(fields, Mapping):
             raise WaypointError("INVALID", "hset takes its fields in a dict")
         return await _change_each(self._commands, key, "HSET", [w for pair in fields.items() for w in pair], write_id)
@@ -159,7 +159,7 @@ class AsyncDecisions:
         return dict(zip(map(bytes.decode, words[::2]), words[1::2], strict=True))
 
     async def sadd(self, key: str, *members: str, write_id: MessageId | None = None) -> int:
-        """Adds members to a set, and tells how many are new. A set is one value of up to 1 MiB, with one TTL."""
+        """Adds members to a set, and tells how many are new. A set has one TTL, for all its entries."""
         return await _change_each(self._commands, key, "SADD", members, write_id)
 
     async def srem(self, key: str, *members: str, write_id: MessageId | None = None) -> int:
