@@ -13,6 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/truth"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
 
 const (
@@ -49,6 +50,14 @@ type session struct {
 	value   []byte // of the last write
 	inCall  driver.Session
 	tracing tracing
+	// room holds the buffers at first. A session wakes with cold caches, and fetches them all at once.
+	room struct {
+		rng   rand.Rand
+		past  [16]truth.Mark
+		keys  [6]string
+		text  [256]byte
+		reads [6]truth.Read
+	}
 }
 
 func (g *generator) newSession(r *region, seed uint64) *session {
@@ -61,7 +70,9 @@ func (g *generator) newSession(r *region, seed uint64) *session {
 func (s *session) restart(r *region, seed uint64) {
 	s.source.Seed(s.g.cfg.Seed, seed)
 	if s.rng == nil {
-		s.rng = rand.New(&s.source)
+		r := &s.room
+		r.rng = *rand.New(&s.source)
+		s.rng, s.Past, s.keys, s.text, s.reads = &r.rng, r.past[:0], r.keys[:0], r.text[:0], r.reads[:0]
 	}
 	s.meter = s.g.meter
 	s.carried, s.region, s.queued = carried{Token: driver.NewToken, Past: s.Past[:0]}, r, 0
@@ -84,6 +95,7 @@ func (s *session) waitUntil(due time.Time) {
 	late := time.Since(due)
 	if late < 0 {
 		time.Sleep(-late)
+		prefetch.Value(s)
 		late = time.Since(due)
 	}
 	s.queued = max(0, late-timerSlack)
@@ -129,6 +141,7 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 		counts.Reads = int64(len(values))
 		for i, v := range values {
 			s.reads[i].Got = v
+			prefetch.Slice(v[:min(len(v), 256)])
 			if v == nil {
 				counts.Misses++
 			}
@@ -178,6 +191,7 @@ func (s *session) call(kind string, keys int, op func(context.Context, driver.Ca
 	for pause := firstRetryPause; ; pause = min(2*pause, longestRetryPause) {
 		s.inCall.Token, s.inCall.Refusals = s.Token, 0
 		err = op(ctx, s.region.entries[s.entry], &s.inCall)
+		prefetch.Value(s)
 		if errors.Is(err, driver.ErrTurnedAway) {
 			return start, 0, err
 		}

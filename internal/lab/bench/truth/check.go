@@ -38,12 +38,12 @@ type Expect struct {
 // Read is one key of a read call, and its answer.
 type Read struct {
 	Key    string
-	Class  Class
 	Fare   int    // for Fare keys
 	Expect Expect // for Own and Shared keys
 	Got    []byte // nil is a miss
 
-	step uint32
+	step  uint32
+	Class Class
 	// foreign says that another run wrote Got.
 	foreign bool
 	// Overlapped is set by Check if that run did so during this one. Its write may rightly beat ours.
