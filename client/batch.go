@@ -143,7 +143,16 @@ type batch struct {
 func (c *Client) newBatch() *batch {
 	b, _ := c.batches.Get().(*batch)
 	if b == nil {
-		b = &batch{done: make(chan struct{}, 1)}
+		all := new(struct {
+			batch
+			first [1]call
+			head  [96]byte
+			rest  [6]resp.Value
+			text  [320]byte
+		})
+		b = &all.batch
+		all.first[0].head, all.first[0].rest, all.first[0].text = all.head[:0], all.rest[:0], all.text[:0]
+		b.done, b.calls = make(chan struct{}, 1), all.first[:0]
 	}
 	b.client, b.routes = c, c.routes.Load()
 	return b
@@ -191,13 +200,17 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 		}
 		c.conn = s.connFor(c.lane, &draw)
 	}
+	var toRead *conn
 	for i := range b.calls {
-		if conn := b.calls[i].conn; conn != nil {
-			conn.sendAll(b.calls[i:], now)
+		if conn := b.calls[i].conn; conn != nil && conn.sendAll(b.calls[i:], now) {
+			toRead = conn
 		}
 	}
 	if b.client.watcher.rouse(now) {
 		defer b.client.watcher.lull()
+	}
+	if toRead != nil {
+		toRead.readAsCaller(ctx, b)
 	}
 	ends := ctx.Done()
 	if ends == nil { // a receive costs half as much as a select

@@ -22,3 +22,11 @@ func (c *Client) UsesSpare() bool {
 	}
 	return false
 }
+
+// ReaderIsAside reports whether the next lone call to the first server would read its own reply.
+func (c *Client) ReaderIsAside() bool {
+	conn := c.routes.Load().servers[0].lanes[mainLane].conn.Load()
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	return conn.reader == readerAside
+}

@@ -103,6 +103,7 @@ func (c *conn) ping(now instant) {
 		c.pingAt.Store(max(now, 1))
 		c.timed = nil // that call may be waiting for its token, which is no trip
 		c.dueAt, c.roundAt, c.pingUnsent = 0, 0, true
+		c.rouseReader()
 		c.wakeIfDue(now)
 	}
 }
