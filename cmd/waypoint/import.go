@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -24,7 +25,7 @@ type importCmd struct {
 
 func (*importCmd) Help() string {
 	return `Each key keeps its deadline, and no value is replaced. A file's rows are taken only for keys that have never been written, ` +
-		`so restore into a new cluster. One that has forgotten any key refuses the file, unless you give --overwrite. ` +
+		`so restore into a new cluster. Its decisions then halt until "waypoint home resume". A cluster that has forgotten any key refuses the file, unless you give --overwrite. ` +
 		`--from works in any cluster, while clients write to the old cache and then to this one. It then compares the two, and fails ` +
 		`with the keys that differ. With --overwrite it gives those the old cache's values, and changes nothing else.`
 }
@@ -54,14 +55,24 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
+	halted := false
+	halt := func() error {
+		err := c.administer("", func(a *admin.Admin) error { return a.HaltForImport(ctx) })
+		halted = err == nil
+		return err
+	}
 	restore := func(loader *transfer.Loader, ctx context.Context, rows iter.Seq2[transfer.Row, error]) error {
 		m, _, err := c.layout(ctx)
 		if err != nil {
 			return err
 		}
-		return loader.Restore(ctx, m, rows, printDiffering)
+		return loader.Restore(ctx, m, rows, halt, printDiffering)
 	}
-	return c.loadRows(ctx, jsonrows.ReadExport(input), 0, restore, "import into a new cluster")
+	err := c.loadRows(ctx, jsonrows.ReadExport(input), 0, restore, "import into a new cluster")
+	if halted {
+		fmt.Fprintln(os.Stderr, `decisions are halted, since the file lacks any hold from after its export; once the longest hold has ended, run "waypoint home resume"`)
+	}
+	return err
 }
 
 func printDiffering(key string) { fmt.Fprintf(os.Stderr, "differs: %q\n", key) }

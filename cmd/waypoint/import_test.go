@@ -28,7 +28,11 @@ type slowImport struct {
 }
 
 func startSlowImport(t *testing.T, regions int) *slowImport {
-	s := &slowImport{t: t, cluster: devtest.Start(t, devtest.Options{Regions: regions, NoDelay: true, NoRace: true})}
+	return startImportInto(t, devtest.Options{Regions: regions, NoDelay: true, NoRace: true})
+}
+
+func startImportInto(t *testing.T, cluster devtest.Options) *slowImport {
+	s := &slowImport{t: t, cluster: devtest.Start(t, cluster)}
 	s.cmd = exec.CommandContext(t.Context(), devtest.Binary(t), "import", "--dir", s.cluster.Dir())
 	s.cmd.Stdout = &s.output
 	s.cmd.Stderr = &s.output
@@ -41,6 +45,24 @@ func startSlowImport(t *testing.T, regions int) *slowImport {
 	}
 	s.awaitRenewals(1)
 	return s
+}
+
+// awaitHalt gives the import one row, and waits until it has halted decisions. It then needs no other region.
+func (s *slowImport) awaitHalt() {
+	fmt.Fprintln(s.input, `{"key":"first","value":"1"}`+"\n"+`{"exported":1}`)
+	testutil.Eventually(s.t, "the halt is in effect", func() bool {
+		out, _ := waypoint(s.t, "home", "list", "--dir", s.cluster.Dir())
+		return strings.Contains(out, "after an import") && !strings.Contains(out, "not yet in effect")
+	})
+}
+
+// finish gives the import its last lines. It must succeed, and say want.
+func (s *slowImport) finish(want string, lines ...string) {
+	s.t.Helper()
+	fmt.Fprintln(s.input, strings.Join(lines, "\n"))
+	if err := errors.Join(s.input.Close(), s.cmd.Wait()); err != nil || !strings.Contains(s.output.String(), want) {
+		s.t.Fatalf("error %v; want %q in:\n%s", err, want, &s.output)
+	}
 }
 
 func (s *slowImport) dial(name string) *resptest.Conn {

@@ -58,15 +58,15 @@ func TestAnEmptiedClusterTakesAFileOnlyWithOverwrite(t *testing.T) {
 
 func TestANewClusterTakesExportsOfAnyAgeThoughItEvictsAndIsCut(t *testing.T) {
 	t.Parallel()
-	s := &slowImport{t: t, cluster: devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true, ServeArgs: []string{"--evict"}})}
-	file := fileOf(t, `{"export_began_unix_ms":1}`, `{"key":"fare","value":"399"}`, `{"key":"hold","value":"12A"}`, `{"key":"hint","value":"7","disputed":true}`, `{"exported":3}`,
-		`{"key":"hold","value":"older"}`, `{"key":"seat","value":"1"}`, `{"exported":2}`)
+	s := startImportInto(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true, ServeArgs: []string{"--evict"}})
+	s.awaitHalt()
 	s.cluster.Fault("cut us-east us-west")
 	west := s.dial("us-west-1")
 	testutil.Eventually(t, "us-west writes", func() bool {
 		return errors.Join(west.Do("SET", "fare", "455").Err(), west.Do("DEL", "seat").Err()) == nil
 	})
-	wantOutput(t, "4 cached, 1 skipped", "import", "--dir", s.cluster.Dir(), "--region", "us-east", file)
+	s.finish("5 cached, 1 skipped", `{"export_began_unix_ms":1}`, `{"key":"fare","value":"399"}`, `{"key":"hold","value":"12A"}`, `{"key":"hint","value":"7","disputed":true}`, `{"exported":3}`,
+		`{"key":"hold","value":"older"}`, `{"key":"seat","value":"1"}`, `{"exported":2}`)
 	s.cluster.Fault("heal")
 	s.everyNode("MGET fare hold hint seat", "*[$455 $12A $7 _]")
 	s.everyNode("WP.ROWS hold hint new", " $12A _]")

@@ -8,12 +8,12 @@ import (
 
 func TestARestoreUndoesNoDeleteThatIsOnItsWay(t *testing.T) {
 	t.Parallel()
-	s := &slowImport{t: t, cluster: devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true, Homed: []string{"sold"}})}
+	s := startImportInto(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true, Homed: []string{"sold"}})
+	s.awaitHalt()
 	s.cluster.Fault("cut us-west")
 	client := caller{t: t, token: "new"}
 	client.do(s.dial("us-west-1"), "DEL login")
-	wantOutput(t, "2 cached", "import", "--dir", s.cluster.Dir(), "--region", "us-east",
-		fileOf(t, `{"key":"login","kind":"written","value":"ada"}`, `{"key":"sold","type":"string","value":"7"}`, `{"exported":2}`))
+	s.finish("3 cached", `{"key":"login","kind":"written","value":"ada"}`, `{"key":"sold","type":"string","value":"7"}`, `{"exported":2}`)
 	s.cluster.Fault("heal")
 	s.everyNode("MGET login sold", "*[_ $7]")
 }

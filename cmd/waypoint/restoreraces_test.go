@@ -50,6 +50,7 @@ func TestARestoreNamesARowThatAnIncrementHasEqualled(t *testing.T) {
 				t.Errorf("%s is lost: %v; run %d gave %v:\n%s", key, lost, run, err, out)
 			}
 		}
+		cluster.Home("resume")
 		client.do(c, "SET left 2 NX") // which changes nothing
 	}
 }

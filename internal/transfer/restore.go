@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
-// Restore is Import for a backup. A command such as INCR that comes ahead of its key's row starts from nothing,
-// and a load takes the database's row for a value. So Restore fails if either has come first, and tells name of each such key.
-func (l *Loader) Restore(ctx context.Context, m *topology.Map, rows iter.Seq2[Row, error], name func(key string)) error {
+// Restore is Import for a backup. It calls halt, which must stop the cluster's decisions, once the input has shown itself to be one.
+//
+// A command such as INCR that came before that has started from nothing, and a load takes the database's row for a
+// value. So Restore fails if either has come ahead of a key's row, and tells name of each such key.
+func (l *Loader) Restore(ctx context.Context, m *topology.Map, rows iter.Seq2[Row, error], halt func() error, name func(key string)) error {
 	c := &restoreCheck{Loader: l, cluster: m}
-	err := (&importer{Loader: l, check: c.readBack}).run(ctx, rows)
+	err := (&importer{Loader: l, check: c.readBack}).run(ctx, preparedBy(halt, rows))
 	lost := c.lost()
 	for _, key := range lost {
 		name(key)
@@ -25,6 +28,24 @@ func (l *Loader) Restore(ctx context.Context, m *topology.Map, rows iter.Seq2[Ro
 			"stop the clients, and import those rows with --overwrite", len(lost), lost[0]))
 	}
 	return err
+}
+
+// preparedBy calls prepare before the first row, or at the end if there is none. It does not if the input fails first.
+func preparedBy(prepare func() error, rows iter.Seq2[Row, error]) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		prepare := sync.OnceValue(prepare)
+		for row, err := range rows {
+			if err == nil {
+				err = prepare()
+			}
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+		if err := prepare(); err != nil {
+			yield(Row{}, err)
+		}
+	}
 }
 
 // restoreCheck finds the rows in whose place a client has left something that does not build on them.

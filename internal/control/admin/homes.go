@@ -174,6 +174,15 @@ func (a *Admin) chooseHomes(ctx context.Context, others OtherKeys) error {
 		home, home))
 }
 
+// HaltForImport has every home refuse the decisions that change a key, until ResumeHomes.
+func (a *Admin) HaltForImport(ctx context.Context) error {
+	regions, err := a.surveyOthers(ctx)
+	if err == nil {
+		_, err = a.changeHomes(ctx, regions[0].cluster.ImportHalt(regions[0].now()))
+	}
+	return err
+}
+
 // ResumeHomes lets shards decide again after the losses so far, and gives the homes of
 // the regions that are gone to others.
 func (a *Admin) ResumeHomes(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -20,8 +21,9 @@ var operatorSeeds = flag.Uint64("operator-seeds", 60, "how many series of operat
 // An operator changes homes, scopes and regions at random, and regions lose their data or die. Then:
 //
 //   - A hold is granted again only after a `home resume` that followed a loss.
+//   - No hold is granted between an import and the next `home resume`.
 //   - A call that is sent again gets its first reply. It gets BADID only if it is too old, or after a loss.
-//   - A key is refused only if one of its homes has had a loss since the last `home resume`.
+//   - A key is refused only if one of its homes has had a loss, or there has been an import, since the last `home resume`.
 //   - The error and the status both say so.
 func TestHaltsAndReceiptsFollowAKey(t *testing.T) {
 	t.Parallel()
@@ -41,9 +43,9 @@ type operator struct {
 	seats []*watchedSeat
 	// unresumed has a bit for each region that has had a loss since the last `home resume`.
 	unresumed uint8
-	// lost says that there has been a loss.
-	lost  bool
-	steps []string
+	// lost says that there has been a loss, and imported that an import has come since the last `home resume`.
+	lost, imported bool
+	steps          []string
 }
 
 // watchedSeat is the truth about a key.
@@ -72,7 +74,7 @@ func (o *operator) play() {
 	o.runFor(second)
 	for range 10 {
 		o.noteHomes()
-		pick(o.dice, o.setHome, o.setHome, o.removeHome, o.changeScope, o.changeScope, o.loseData, o.loseRegion, o.retireRegion, o.resume)()
+		pick(o.dice, o.setHome, o.setHome, o.removeHome, o.changeScope, o.changeScope, o.loseData, o.loseRegion, o.retireRegion, o.beginImport, o.resume)()
 		if o.noteHomes(); o.percent(70) {
 			o.probe()
 		}
@@ -142,9 +144,17 @@ func (o *operator) rehome(prefix string) {
 func (o *operator) resume() {
 	o.step("home resume")
 	o.resumeDecisions()
-	o.unresumed = 0
+	o.unresumed, o.imported = 0, false
 	for _, s := range o.seats {
 		s.waived = s.atRisk
+	}
+}
+
+func (o *operator) beginImport() {
+	if o.changeHomes(o.control.current.ImportHalt(o.highest)) {
+		o.step("import")
+		o.runFor(second)
+		o.unresumed, o.imported = math.MaxUint8, true
 	}
 }
 
@@ -282,6 +292,9 @@ func (o *operator) ask(s *watchedSeat, at *machine) error {
 	}
 	if granted := string(keycmd.Reply(s.reply).Value().Text) == "OK"; granted && s.held && !s.waived {
 		o.failf("granted twice: %s", s.key)
+	}
+	if o.imported {
+		o.failf("decided after an import: %s", s.key)
 	}
 	s.held, s.atRisk, s.waived = true, false, false
 	return nil

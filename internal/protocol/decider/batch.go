@@ -135,6 +135,9 @@ func (d *Decider) admit(c *call, key []byte, b *batch, looked bool) (_ *cell, ta
 	case title.halted:
 		d.refuseHalted(c, title.awaits)
 		return nil, true
+	case d.Env.Scopes.HaltedByImport() && c.writes && !c.counts() && !keycmd.IsPut(c.command()):
+		d.refuseHalted(c, d.home)
+		return nil, true
 	case !title.clear || rule.Mode == topology.Homed && rule.Fence > b.Fenced:
 		return nil, false
 	case c.writes && c.name.Time < max(b.Time-d.Env.Tuning.Grace, title.firstID):

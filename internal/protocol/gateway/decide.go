@@ -242,5 +242,8 @@ func (g *Gateway) checkHome(r stamp.Region) error {
 }
 
 func (g *Gateway) halted(r stamp.Region) error {
+	if g.env.Scopes.HaltedByImport() {
+		return fmt.Errorf("%w an import has halted decisions; %w", ErrTryAgain, ErrHalted)
+	}
 	return fmt.Errorf("%w region %s may have lost decisions of this key's shard; %w", ErrTryAgain, g.regionName(r), ErrHalted)
 }

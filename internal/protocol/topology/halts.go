@@ -23,6 +23,17 @@ func (h *Homes) AcceptedThrough() stamp.Time { return max(h.Accepted, slices.Max
 // Awaits reports whether a loss has yet to be accepted.
 func (h *Homes) Awaits(lostAt stamp.Time) bool { return lostAt > h.AcceptedThrough() }
 
+// HaltedByImport reports whether a restore from an export has yet to be accepted. The export lacks the holds
+// that were granted after it, and while the restore runs, keys lack their rows. The halt begins with its proposal.
+func (s *Scopes) HaltedByImport() bool {
+	return s != nil && s.Homes.Awaits(s.LatestHomes().ImportedAt)
+}
+
+// ImportHalt returns the change that comes before a restore's first row.
+func (m *Map) ImportHalt(now stamp.Time) HomeChange {
+	return HomeChange{Do: HaltForImport, ImportedAt: max(now, m.Scopes.LatestHomes().AcceptedThrough()+1)}
+}
+
 // WrittenOff reports whether keys may be decided without the release of region r, which is retired.
 // IDs from before the time may then have lost their receipts.
 func (h *Homes) WrittenOff(r stamp.Region, m *Map) (at stamp.Time, is bool) {
@@ -48,7 +59,7 @@ func (h *Homes) Unreleasing(r stamp.Region, m *Map) bool {
 // Resumption returns the operator's word on all that the cluster m has lost by now.
 // HaltedAt is the latest loss that a node has told of.
 func (m *Map) Resumption(haltedAt, now stamp.Time) HomeChange {
-	change := HomeChange{Do: ResumeHomes, Accepted: haltedAt}
+	change := HomeChange{Do: ResumeHomes, Accepted: max(haltedAt, m.Scopes.LatestHomes().ImportedAt)}
 	for _, rule := range m.Scopes.LatestHomes().List {
 		change.Accepted = max(change.Accepted, rule.Halt.At)
 	}
@@ -64,6 +75,9 @@ func (m *Map) Resumption(haltedAt, now stamp.Time) HomeChange {
 func (m *Map) Halts() (halts []string) {
 	const remedy = "take no decisions; once their longest hold has ended, run `waypoint home resume`"
 	homes := new(m.Scopes.Current().Homes)
+	if m.Scopes.HaltedByImport() {
+		halts = append(halts, "after an import, keys "+remedy)
+	}
 	for r, region := range m.Regions {
 		if region.Gone() && homes.Names(stamp.Region(r), m) {
 			halts = append(halts, fmt.Sprintf("the keys whose home was %q %s", region.Name, remedy))

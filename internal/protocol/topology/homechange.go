@@ -22,6 +22,8 @@ const (
 	RemoveHome HomeVerb = "remove"
 	// VacateRegion gives all that Region decides to other regions.
 	VacateRegion HomeVerb = "vacate"
+	// HaltForImport records ImportedAt.
+	HaltForImport HomeVerb = "halt"
 	// ResumeHomes records Accepted and GivenUp, and vacates the regions that are given up.
 	ResumeHomes HomeVerb = "accept"
 )
@@ -32,8 +34,9 @@ type HomeChange struct {
 	Prefix string       `json:"prefix,omitempty"`
 	Region stamp.Region `json:"region,omitempty"`
 
-	Accepted stamp.Time   `json:"accepted,omitempty"`
-	GivenUp  stamp.Vector `json:"given_up,omitzero"`
+	Accepted   stamp.Time   `json:"accepted,omitempty"`
+	GivenUp    stamp.Vector `json:"given_up,omitzero"`
+	ImportedAt stamp.Time   `json:"imported_at,omitempty"`
 }
 
 // ProposeHomes returns a table that proposes a change in the cluster m, or s itself if
@@ -48,7 +51,7 @@ func (s *Scopes) ProposeHomes(change HomeChange, m *Map) (*Scopes, error) {
 	switch err := homes.apply(change, s.Of([]byte(change.Prefix)), m); {
 	case err != nil:
 		return nil, err
-	case slices.Equal(homes.List, base.List) && homes.Accepted == base.Accepted && homes.GivenUp == base.GivenUp:
+	case slices.Equal(homes.List, base.List) && homes.Accepted == base.Accepted && homes.GivenUp == base.GivenUp && homes.ImportedAt == base.ImportedAt:
 		return s, nil
 	case s.Changing():
 		return nil, errors.New(m.DescribeChange())
@@ -81,6 +84,9 @@ func (h *Homes) apply(change HomeChange, set RegionSet, m *Map) error {
 		return h.remove(set, change.Prefix, m)
 	case VacateRegion:
 		return h.vacate(change.Region, m)
+	case HaltForImport:
+		h.ImportedAt = max(h.ImportedAt, change.ImportedAt)
+		return nil
 	case ResumeHomes:
 		return h.resume(change, m)
 	}

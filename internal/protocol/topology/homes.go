@@ -58,6 +58,8 @@ type Homes struct {
 	// region, when the operator gave up whatever it had not released.
 	Accepted stamp.Time   `json:"accepted,omitempty"`
 	GivenUp  stamp.Vector `json:"given_up,omitzero"`
+	// ImportedAt is when the last restore from an export began. It counts as a loss in every home.
+	ImportedAt stamp.Time `json:"imported_at,omitempty"`
 	// Resumed stood for both of those in 2ca5181a, and no longer changes.
 	Resumed stamp.Vector `json:"resumed,omitzero"`
 }

@@ -6,12 +6,15 @@ import (
 )
 
 // homes walks a table. Those of 2ca5181a have no halts.
-func (c *codec) homes(h *topology.Homes, hasHalts bool) {
+func (c *codec) homes(h *topology.Homes, hasHalts, imported bool) {
 	c.uint(&h.Epoch)
 	c.vector(&h.Resumed)
 	if hasHalts {
 		c.time(&h.Accepted)
 		c.vector(&h.GivenUp)
+	}
+	if imported {
+		c.time(&h.ImportedAt)
 	}
 	sized(c, &h.List)
 	for i := range h.List {

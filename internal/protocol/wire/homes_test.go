@@ -14,7 +14,7 @@ func TestATableKeepsItsHomes(t *testing.T) {
 	table := &topology.Scopes{
 		Losses:    []topology.LeftLoss{{Prefix: "eu:", At: 5}},
 		Homes:     topology.Homes{Epoch: 3, List: []topology.Home{rule}},
-		NextHomes: &topology.Homes{Epoch: 4, List: []topology.Home{rule, {Region: 1}}, Resumed: stamp.Vector{9}, Accepted: 10, GivenUp: stamp.Vector{2: 8}},
+		NextHomes: &topology.Homes{Epoch: 4, List: []topology.Home{rule, {Region: 1}}, Resumed: stamp.Vector{9}, Accepted: 10, GivenUp: stamp.Vector{2: 8}, ImportedAt: 13},
 	}
 	m, err := roundTripOf(&Scopes{Table: table})
 	if err != nil {

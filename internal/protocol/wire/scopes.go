@@ -38,19 +38,20 @@ func (m *Scopes) walk(c *codec) {
 	hasHomes, movesHomes := t.Homes.Epoch > 0 || len(t.Homes.List) > 0, t.NextHomes != nil
 	hasHalts := hasHomes || movesHomes
 	hasEach := slices.ContainsFunc(t.List, func(s topology.Scope) bool { return s.Each })
-	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes, &hasHalts, &t.Change.Each, &hasEach)
+	imported := t.LatestHomes().ImportedAt != 0
+	c.flags(&t.Fenced, &lossy, &hasNarrow, &hasHomes, &movesHomes, &hasHalts, &t.Change.Each, &hasEach, &imported)
 	for i := 0; hasEach && i < len(t.List); i++ {
 		c.flags(&t.List[i].Each)
 	}
 	if hasHomes {
-		c.homes(&t.Homes, hasHalts)
+		c.homes(&t.Homes, hasHalts, imported)
 		c.require(t.Homes.Epoch > 0 || len(t.Homes.List) > 0)
 	}
 	if movesHomes {
 		if c.reading {
 			t.NextHomes = new(topology.Homes)
 		}
-		c.homes(t.NextHomes, hasHalts)
+		c.homes(t.NextHomes, hasHalts, imported)
 	}
 	if !lossy {
 		return

@@ -8,12 +8,15 @@ import (
 
 var putCode = sync.OnceValue(func() byte { return byName["put"].code })
 
-// IsCopy reports whether an encoded command only gives a key with no value one from a backup or an old cache, by PUT with NX.
+// IsPut reports whether an encoded command only gives a key a value from a backup or an old cache.
+func IsPut(command []byte) bool {
+	return len(command) > 0 && (command[0] == codeTransaction || command[0] == putCode()) &&
+		each(command, func(s *Spec, _ [][]byte) bool { return s.code == putCode() })
+}
+
+// IsCopy reports whether such a command takes only a key with no value, by NX.
 func IsCopy(command []byte) bool {
-	if len(command) == 0 || command[0] != codeTransaction && command[0] != putCode() {
-		return false
-	}
-	return each(command, func(s *Spec, args [][]byte) bool {
-		return s.code == putCode() && slices.ContainsFunc(args[2:], func(option []byte) bool { return bytes.EqualFold(option, []byte("NX")) })
+	return IsPut(command) && each(command, func(_ *Spec, args [][]byte) bool {
+		return slices.ContainsFunc(args[2:], func(option []byte) bool { return bytes.EqualFold(option, []byte("NX")) })
 	})
 }
