@@ -36,7 +36,9 @@ func TestNoDecisionComesBetweenARestoresFirstRowAndTheOperatorsWord(t *testing.T
 	s.finish("waypoint home resume", `{"key":"sold","type":"string","value":"1000"}`, `{"key":"seat","type":"string","value":"ada"}`, `{"exported":2}`)
 	s.everyNode("MGET sold seat fare", "*[$1000 $ada $455]")
 
-	s.cluster.Fault("restart us-east")
+	for _, name := range []string{"us-east-1", "us-east-2", "us-east-3"} {
+		s.cluster.Fault("restart " + name)
+	}
 	east = s.dial("us-east-2")
 	expectHalt(t, east, "SET later bob NX")
 	wantFailure(t, "after an import", "status", "--check", "--dir", s.cluster.Dir())

@@ -1,9 +1,9 @@
 # A cluster that comes from an export grants a hold again
 
 - About: a hold from after the export, and rows that undid deletes
-- State: open
+- State: fixed
 - Commit: 40578313
-- Test: `TestARestoreUndoesNoDeleteThatIsOnItsWay`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf`, `TestARestoreNamesARowThatAnIncrementHasEqualled`
+- Test: `TestNoDecisionComesBetweenARestoresFirstRowAndTheOperatorsWord`, `TestOnlyARestoreThatHasBegunHaltsDecisions`, `TestHaltsAndReceiptsFollowAKey`, `TestARestoreUndoesNoDeleteThatIsOnItsWay`, `TestARestoreNamesTheRowsThatDecisionsCameAheadOf`, `TestARestoreNamesARowThatAnIncrementHasEqualled`
 
 **Found by** reading, by a model. It was a stated limit.
 
@@ -19,7 +19,17 @@
 
 **No narrower halt will do.** Take two sources whose exports are the same, byte for byte. In one a hold is granted afterwards, and in the other none is. The new cluster gets the same file and the same request in both, so it refuses a decision in the second or grants the hold again in the first. The file cannot even say which keys to refuse, since the hold's key need not be in it. Only the operator knows, and can keep clients out for as long as a hold lasts.
 
-`hold_after_a_backup_is_imported.py` still shows the bug.
+**Fix.** So we now pay those three prices, since a refusal beats a seat that is sold twice. Before its first row, the import records its time in the table of homes, and every home refuses the decisions that change a key until `home resume`. `PUT`, reads and counted deletes pass. One time for the whole table replaces the halt on every rule, so a cluster of one region still has no rules. A file that fails before its first row halts nothing.
+
+The halt begins at the first row and not at the last. So no `INCR` starts from nothing during an import, and no `SREM`, `HDEL`, `DELIFEQ` or `SET XX` misses its row.
+
+| option | why not |
+| --- | --- |
+| Refuse every client until the import ends. | It would add only `EXPIRE`, and not one that came before the import. An import that dies would leave the whole cache down, and every call would have one more question to ask. |
+| Halt only a cluster that has made no decision yet. | One early client would switch the rule off in silence. |
+| Go on without the halt in a cut. | The far region's homes would grant holds again. |
+
+**Cost.** A restore has one more step, needs the operator's password, and takes about 0.5 s longer. It waits while a region is cut off, so two tests now cut theirs after the import has begun. With the refusal taken out of the decider, the simulator's operator finds a hold that was granted after an import.
 
 ## A restore undid a delete that was on its way
 

@@ -11,7 +11,7 @@ A model went through these again. Each has a test that is expected to fail.
 
 It answers 0, and the row then comes with the backup's TTL. That answer is true when it is given, and Redis would do the same ahead of a `RESTORE`. To do more, a cache must remember every `EXPIRE` that finds nothing, in case a file comes later. That was [built for the time of an import](imports-and-their-window.md), needed [more fixes](an-import-and-expiries-that-it-missed.md), and is gone. Before an import it would make a replicated write of every `GETEX` that misses. A minute later the cluster would have forgotten those writes, and so would refuse the file. `expire_ahead_of_its_row.py` shows it.
 
-An independent model testing restores showed the same for `SREM`, `HDEL`, `DELIFEQ` and `SET XX`. A home could leave a tombstone for such a call while an import holds its lease, as it does in a cluster that evicts. The import would then name the key, and fail. That was weighed and not built. It applies no removal, and drops the whole row. A worker that polls an empty queue with `LPOP` would then cost the queue its backup, which today arrives whole.
+[Decisions now halt during an import](a-hold-after-an-import.md), so what follows is left only of calls that come before it. An independent model testing restores showed the same for `SREM`, `HDEL`, `DELIFEQ` and `SET XX`. A home could leave a tombstone for such a call while an import holds its lease, as it does in a cluster that evicts. The import would then name the key, and fail. That was weighed and not built. It applies no removal, and drops the whole row. A worker that polls an empty queue with `LPOP` would then cost the queue its backup, which today arrives whole.
 
 ## An export of an upgraded cluster needs every node
 
