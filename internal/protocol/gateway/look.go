@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -74,7 +75,8 @@ func (l *look) retake(g *Gateway) {
 	view, now := req.Cut, req.Now
 	g.counts.SnapshotRetries++
 	req.Cut.Merge(&l.past)
-	req.Read.Lasting = l.Far
+	// If a trip takes longer than the replicas' history lasts, as from a starved node, no later view would do either.
+	req.Read.Lasting = l.Far || g.env.Mono-l.since > 4*nodeview.HorizonStep
 	// A view that waits for long falls behind the replicas' history, and is raised. The
 	// same wait then goes on in the next round, so its time does not begin again.
 	waitEnds := l.waitEnds()

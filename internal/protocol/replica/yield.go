@@ -110,8 +110,12 @@ func (s *repair) pull(r stamp.Region) bool {
 	if fresh {
 		s.env.Counters.countRepair(Outrun)
 	}
-	if fresh || o.near.until-mine < pullSpan/2 || mono-o.near.askedAt > lease/4 || o.missed == node {
-		o.near = help{node, mono, mine + pullSpan}
+	span := pullSpan
+	if !s.neighbours.expects(s.others()[0]) || !s.neighbours.expects(s.others()[1]) { // every call of the group now waits for this replica
+		span /= 8
+	}
+	if fresh || o.near.until-mine < span/2 || mono-o.near.askedAt > lease/4 || o.missed == node {
+		o.near = help{node, mono, mine + span}
 		s.wantUntil(node, r, wire.AllLogs, o.near.until)
 	}
 	return true

@@ -18,7 +18,7 @@ A starved machine's ten nodes had 0.55 cores for 90,000 copies a second. They fe
 A replica yields once its ticks have been 8 ms late, and three times as late as each live peer's, for 250 ms.
 
 - It has its direct streams stand by, and waits for their word, so that nothing comes twice.
-- It asks one peer for the next 128 ms of each region's writes, and for more when half have come. That bounds its queue with no controller. It keeps up if a round trip takes it less than that, and otherwise falls behind.
+- It asks one peer for the next 128 ms of each region's writes, and for more when half have come. That bounds its queue with no controller. It keeps up if a round trip takes it less than that, and otherwise falls behind. While a peer is silent it asks for an eighth of that, since every call of the group then waits for it.
 - It passes a read that needs more than it has to its peers at once.
 - While the third replica is silent, the cut trails the sound one by 250 ms at most. The cut is advice, and already leaves out a group that is down.
 - It goes back once it has caught up, and has not been starved for 2 s. Of two that yield, the less starved goes back at once.
@@ -34,11 +34,15 @@ A replica yields once its ticks have been 8 ms late, and three times as late as 
 
 ## Results
 
-The stand-in had three regions of three machines, with 35% writes. One machine lost 85% of its core, and another of its region was killed, so every group there was struck. These are single runs of 24 s, on a shared computer.
+The stand-in had three regions of three machines, with 35% writes. One machine lost 85% of its core, and another of its region was killed, so every group there was struck. These are single runs of 18 to 24 s, on a shared computer. Each column adds to the one before.
 
-| | before | after |
-| --- | --- | --- |
-| bookings aborted | 336 | 163 |
-| calls refused | 43,106 | 10,348 |
-| the region's visibility lag at the end | 10.2 s | 0.55 s |
-| repairs | 1,050 | 263 |
+| | before | yielding | and lasting snapshots | and an eighth |
+| --- | --- | --- | --- | --- |
+| bookings aborted | 336 | 163; 39; 30 | 0 | 0 |
+| bystanders' p99 around the kill, ms | 11,010 | 8,323; 9,306; 7,733 | 5,931 | 4,325 |
+| calls refused | 43,106 | 10,348; 9,602; 6,729 | 6,894 | 5,927 |
+| the region's visibility lag at the end | 10.2 s | 0.55 s | 0.47 s | 0.58 s |
+
+**The aborts that yielding left were of snapshots through the starved node.** Its requests took longer to leave than replicas keep history, so each was told to take a later view, without end. A snapshot that is told so after 96 ms now asks the replicas to keep theirs longer, as one with a far part does. The third column also has the floor trail by the watermark's age, where it had used the reports' lateness, which was a third of that.
+
+What is left of the p99 is the starved node's own clients, and the dead machine's. They took about 6 s to leave it, and its group was 100 to 400 ms late until then.
