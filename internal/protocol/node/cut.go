@@ -22,6 +22,7 @@ type regionalCut struct {
 	listeners  []*peer
 	cutShards
 	cutHold
+	lateTimes
 	// cutDue says that a report has come since the cut was last computed.
 	cutDue                  bool
 	published               wire.Cut

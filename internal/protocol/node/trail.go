@@ -5,12 +5,23 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
+// lateTimes are the totals of Status, as of countedAt.
+type lateTimes struct{ yielded, trailed, countedAt stamp.Time }
+
 // askToTrail tells every node of the region if one of this node's groups is late; see nodeview.Trail.
 func (n *regionalCut) askToTrail() {
 	var late stamp.Time
+	yields := false
 	for _, s := range n.replicas {
-		late = max(late, s.GroupLateness())
+		late, yields = max(late, s.GroupLateness()), yields || s.Yields()
 	}
+	if yields {
+		n.yielded += n.env.Mono - n.countedAt
+	}
+	if n.env.Trail.Limit(n.env.Now) < n.env.Now {
+		n.trailed += n.env.Mono - n.countedAt
+	}
+	n.countedAt = n.env.Mono
 	region := n.env.Map.Regions[n.home]
 	if region == nil || !n.env.Trail.Lacks(late, n.env.Mono) {
 		return
