@@ -54,3 +54,12 @@ func uncache(dir string) error {
 		return errors.Join(sysio.Sync(f, 1<<60), f.Close())
 	})
 }
+
+// linkPeers has the struck node's peers keep their directories in another place.
+func linkPeers(dir, apart string) (err error) {
+	for _, name := range []string{home + "-2", home + "-3"} {
+		own := filepath.Join(apart, name)
+		err = errors.Join(err, os.Mkdir(own, 0o700), os.Symlink(own, filepath.Join(dir, name)))
+	}
+	return err
+}

@@ -16,9 +16,6 @@ import (
 type job struct {
 	name, help   string
 	prepare, act step
-	// lead is how long prepare takes, unless nil, and forEachGB how long the load allows act.
-	lead      *time.Duration
-	forEachGB time.Duration
 }
 
 type step func(context.Context, *rig) error
@@ -26,27 +23,21 @@ type step func(context.Context, *rig) error
 const struck, home = "us-east-1", "us-east"
 
 var jobs = []job{
-	{"steady", "does nothing for 8 s, for comparison", nil, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }, nil, 0},
-	{"restart", "restarts a node as planned", nil, command("restart", struck), nil, 0},
-	{"together", "restarts all nodes at once", nil, command("restart", "--together"), nil, 0},
-	{"down", "leaves a killed node down for 8 s, for comparison; a job that starts it must follow", kill, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }, nil, 0},
-	{"crash", "starts a node that has just been killed", kill, thenReady(fault("restart", struck)), nil, 7 * time.Second},
-	{"absence", "starts a node that was killed -away ago", thenAway(kill), thenReady(fault("restart", struck)), away, 10 * time.Second},
-	{"pause", "wakes a node that was frozen -away ago", thenAway(fault("pause", struck)), wake, away, 10 * time.Second},
-	{"rebuild", "starts a node with an empty disk", fault("kill", struck), thenReady(fault("wipe", struck)), nil, 10 * time.Second},
-	{"drain", "moves a node's replicas to a new one; no job may strike it afterwards", addHeir, command("drain", struck), nil, 10 * time.Second},
-	{"region", "adds a region of three nodes, with no delay between the two", startRegion, addRegion, nil, 20 * time.Second},
-	{"healing", "joins two regions that were cut apart -away ago", thenAway(fault("cut", home)), heal, away, 5 * time.Second},
-	{"expiry", "lets a million keys expire at once", loadExpiring, awaitExpiry, new(expireAfter), 0},
-}
-
-// length is that of the job's load.
-func (j job) length() time.Duration {
-	length := 12*time.Second + time.Duration(*allowance*float64(j.forEachGB)*float64(*keyCount**valueBytes)/1e9)
-	if j.lead != nil {
-		length += *j.lead * 5 / 4
-	}
-	return length.Round(time.Second)
+	{"steady", "does nothing for 8 s, for comparison", nil, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }},
+	{"restart", "restarts a node as planned", nil, command("restart", struck)},
+	{"together", "restarts all nodes at once", nil, command("restart", "--together")},
+	{"down", "leaves a killed node down for 8 s, for comparison; a job that starts it must follow", kill, func(ctx context.Context, _ *rig) error { return pause(ctx, 8*time.Second) }},
+	{"crash", "starts a node that has just been killed", kill, thenReady(fault("restart", struck))},
+	{"hour", "makes an hour's overwrites as fast as they are taken, and a third as many writes that expire", nil, passHour},
+	{"compact", "waits for a checkpoint to end, after a flood of writes has begun one", beginCheckpoint, awaitCheckpoint(false)},
+	{"worst", "is a crash just as a checkpoint has begun, when the journal is longest", then(beginCheckpoint, kill), thenReady(fault("restart", struck))},
+	{"absence", "starts a node that was killed -away ago", thenAway(kill), thenReady(fault("restart", struck))},
+	{"pause", "wakes a node that was frozen -away ago", thenAway(fault("pause", struck)), wake},
+	{"rebuild", "starts a node with an empty disk", fault("kill", struck), thenReady(fault("wipe", struck))},
+	{"drain", "moves a node's replicas to a new one; no job may strike it afterwards", addHeir, command("drain", struck)},
+	{"region", "adds a region of three nodes, with no delay between the two", startRegion, addRegion},
+	{"healing", "joins two regions that were cut apart -away ago", thenAway(fault("cut", home)), heal},
+	{"expiry", "lets a million keys expire at once", loadExpiring, awaitExpiry},
 }
 
 func jobsNamed(names []string) (chosen []job, ok bool) {
@@ -67,6 +58,15 @@ func pause(ctx context.Context, d time.Duration) error {
 
 func kill(ctx context.Context, r *rig) error {
 	return cmp.Or(fault("kill", struck)(ctx, r), uncache(r.File().Nodes[0].Dir))
+}
+
+func then(first, second step) step {
+	return func(ctx context.Context, r *rig) error {
+		if err := first(ctx, r); err != nil {
+			return err
+		}
+		return second(ctx, r)
+	}
 }
 
 func thenAway(first step) step {
@@ -102,4 +102,29 @@ func loadExpiring(ctx context.Context, r *rig) error {
 
 func awaitExpiry(ctx context.Context, r *rig) error {
 	return r.await(ctx, func(i int, now *survey.Report) bool { return now.Expirations >= r.before[i].Expirations+expiring })
+}
+
+// passHour ends once all that it has written with a TTL has been freed.
+func passHour(ctx context.Context, r *rig) error {
+	writes := int(hourLasts.Seconds()) * *overwrites
+	if err := r.keys.churn(ctx, writes); err != nil {
+		return err
+	}
+	return r.await(ctx, func(i int, now *survey.Report) bool {
+		return now.Expirations >= r.before[i].Expirations+uint64(writes/overwritesForEachBrief)
+	})
+}
+
+func awaitCheckpoint(underWay bool) step {
+	return func(ctx context.Context, r *rig) error {
+		return r.await(ctx, func(i int, now *survey.Report) bool { return i > 0 || now.Compacting == underWay })
+	}
+}
+
+func beginCheckpoint(ctx context.Context, r *rig) error {
+	if err := awaitCheckpoint(false)(ctx, r); err != nil {
+		return err
+	}
+	stop := r.keys.flood(ctx)
+	return cmp.Or(awaitCheckpoint(true)(ctx, r), stop())
 }

@@ -19,10 +19,14 @@ import (
 )
 
 const (
-	writers                      = 256
+	writers                      = 512
 	minValueBytes, maxValueBytes = 16, 1 << 19
 	// patience keeps a write going through any job, so that every key's last one is known.
 	patience = 50 * time.Second
+	// Every second stored key has longTTL, which no run outlasts.
+	longTTL = 24 * time.Hour
+	// An hour has a write with briefTTL for every few overwrites. That is about the workload's five minutes, sped up as the hour is.
+	overwritesForEachBrief, briefTTL = 3, 30 * time.Second
 )
 
 // keys makes numbered writes. Number w goes to key w modulo their count, and its value follows from w.
@@ -52,19 +56,23 @@ func (k *keys) valueOf(write int) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, uint64(write)), k.noise[hash>>41:][:size-8]...)
 }
 
-// set begins a session, and so may be turned away while the cluster is busy.
-func (k *keys) set(ctx context.Context, key string, value []byte, ttl time.Duration) error {
+// unlessBusy makes a call in a new session, until that is not turned away.
+func unlessBusy(ctx context.Context, call func(context.Context) error) error {
 	for {
-		err := k.cache.Set(client.WithSession(ctx, client.NewSession()), key, value, ttl)
-		if !errors.Is(err, client.ErrBusy) {
+		if err := call(client.WithSession(ctx, client.NewSession())); !errors.Is(err, client.ErrBusy) {
 			return err
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
+func (k *keys) set(ctx context.Context, key string, value []byte, ttl time.Duration) error {
+	return unlessBusy(ctx, func(ctx context.Context) error { return k.cache.Set(ctx, key, value, ttl) })
+}
+
 // each shares the numbers below end among the writers, for as long as more says so.
-func each(ctx context.Context, next *atomic.Int64, end int, more func() bool, do func(ctx context.Context, n int) error) error {
+func each(ctx context.Context, end int, more func() bool, do func(ctx context.Context, n int) error) error {
+	var next atomic.Int64
 	all, ctx := errgroup.WithContext(ctx)
 	for range writers {
 		all.Go(func() (err error) {
@@ -83,52 +91,80 @@ func each(ctx context.Context, next *atomic.Int64, end int, more func() bool, do
 
 func always() bool { return true }
 
-func (k *keys) write(ctx context.Context, w int) error { return k.set(ctx, keyOf(w), k.valueOf(w), 0) }
+func (k *keys) write(ctx context.Context, w int) error {
+	return k.set(ctx, keyOf(w), k.valueOf(w), time.Duration(w%2)*longTTL)
+}
+
+func (k *keys) writeNext(ctx context.Context) error { return k.write(ctx, int(k.made.Add(1)-1)) }
 
 func (k *keys) load(ctx context.Context) error {
 	k.made.Store(int64(*keyCount))
-	return each(ctx, new(atomic.Int64), *keyCount, always, k.write)
+	return each(ctx, *keyCount, always, k.write)
 }
 
-// overwrite goes on until the function that it returns is called.
-func (k *keys) overwrite(ctx context.Context) (stop func() error) {
+// keepDoing numbers its calls of do, and goes on until the function that it returns is called.
+func keepDoing(ctx context.Context, do func(ctx context.Context, n int) error) (stop func() error) {
 	var stopped atomic.Bool
-	first, began, ended := int(k.made.Load()), time.Now(), make(chan error, 1)
-	go func() {
-		ended <- each(ctx, &k.made, math.MaxInt, func() bool { return !stopped.Load() }, func(ctx context.Context, w int) error {
-			time.Sleep(time.Until(began.Add(time.Duration(w-first) * time.Second / time.Duration(*overwrites))))
-			return k.write(ctx, w)
-		})
-	}()
+	ended := make(chan error, 1)
+	go func() { ended <- each(ctx, math.MaxInt, func() bool { return !stopped.Load() }, do) }()
 	return func() error {
 		stopped.Store(true)
 		return <-ended
 	}
 }
 
+// overwrite keeps to the rate, and flood to none.
+func (k *keys) overwrite(ctx context.Context) (stop func() error) {
+	began := time.Now()
+	return keepDoing(ctx, func(ctx context.Context, n int) error {
+		time.Sleep(time.Until(began.Add(time.Duration(n) * time.Second / time.Duration(*overwrites))))
+		return k.writeNext(ctx)
+	})
+}
+
+func (k *keys) flood(ctx context.Context) (stop func() error) {
+	return keepDoing(ctx, func(ctx context.Context, _ int) error { return k.writeNext(ctx) })
+}
+
+// churn makes so many overwrites, and writes that soon expire among them.
+func (k *keys) churn(ctx context.Context, count int) error {
+	first := k.made.Load()
+	return each(ctx, count, always, func(ctx context.Context, n int) error {
+		if err := k.writeNext(ctx); err != nil || n%overwritesForEachBrief != 0 {
+			return err
+		}
+		return k.set(ctx, fmt.Sprint("brief:", first, ":", n), k.valueOf(n), briefTTL)
+	})
+}
+
 // writeExpiring adds small values that all end at once.
 func (k *keys) writeExpiring(ctx context.Context, count int, at time.Time) error {
-	return each(ctx, new(atomic.Int64), count, always, func(ctx context.Context, n int) error {
+	return each(ctx, count, always, func(ctx context.Context, n int) error {
 		return k.set(ctx, fmt.Sprint("brief:", n), k.noise[n:][:100], max(time.Until(at), time.Millisecond))
 	})
 }
 
 // check reads every key from one node's own replicas.
 func (k *keys) check(ctx context.Context, at clusterfile.Node) error {
-	const page = 64
+	const page = 16
 	cache, err := client.Dial(ctx, client.Options{Addrs: []string{at.Addr}, Timeout: patience})
 	if err != nil {
 		return err
 	}
 	defer cache.Close()
 	time.Sleep(2 * time.Second) // the writers' sessions are gone, so the node must have converged
-	ctx, made := client.WithSession(ctx, client.NewSession()), int(k.made.Load())
-	for first := made - *keyCount; first < made; first += page {
+	made := int(k.made.Load())
+	err = each(ctx, (*keyCount+page-1)/page, always, func(ctx context.Context, n int) error {
 		var names []string
+		first := made - *keyCount + n*page
 		for w := first; w < min(first+page, made); w++ {
 			names = append(names, keyOf(w))
 		}
-		values, err := cache.MGet(ctx, names...)
+		var values [][]byte
+		err := unlessBusy(ctx, func(ctx context.Context) (err error) {
+			values, err = cache.MGet(ctx, names...)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -137,7 +173,10 @@ func (k *keys) check(ctx context.Context, at clusterfile.Node) error {
 				return fmt.Errorf("%s lacks the last write of %s", at.Name, names[i])
 			}
 		}
+		return nil
+	})
+	if err == nil {
+		fmt.Printf("%s has the last write of all %d keys\n", at.Name, *keyCount)
 	}
-	fmt.Printf("%s has the last write of all %d keys\n", at.Name, *keyCount)
-	return nil
+	return err
 }
