@@ -1,12 +1,14 @@
 package mvcc
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -68,6 +70,38 @@ func TestACalendarLosesNoRecord(t *testing.T) {
 					t.Fatalf("seed %d: after the pass at %d, %x is due at %d", seed, now, hash, at)
 				}
 			}
+		}
+	}
+}
+
+// A shard of the main job has millions of buckets, and every replica would stop to double them at the same key.
+func TestACalendarIsResizedABlockAtATime(t *testing.T) {
+	const keys = 1 << 16
+	var c calendar
+	c.note(1, 1, keys)
+	before := len(c.due)
+	for notes := 1; len(c.due) == before; notes++ {
+		if c.note(1, 1, keys+1); len(c.resized.blocks) > notes || len(c.due) != before && notes < blocksOf(2*before) {
+			t.Fatalf("%d notes made %d blocks, and left %d buckets", notes, len(c.resized.blocks), len(c.due))
+		}
+	}
+}
+
+// The first key's bucket would otherwise come to span the table, and its expiry look at an eighth of that in one step.
+func TestACalendarFollowsATableOfKeysWithNoTime(t *testing.T) {
+	const keys = 20_000
+	s := New(slab.NewOnHeap())
+	s.Put([]byte("early"), Record{Version: stamp.Version{Time: 1}, Expires: 100})
+	for i := range keys {
+		if s.Put(fmt.Append(nil, i), Record{Version: stamp.Version{Time: 1}}); i%1000 == 0 {
+			s.purge(reclaimBudget, new([]byte))
+		}
+	}
+	var freed uint64
+	s.Limits.Expired = stamp.Second
+	for steps := 0; freed == 0; steps++ {
+		if work := 1 - s.expire(1, new([]byte), &freed); work > 4*sweepTogether*maxBucketKeys || steps > keys {
+			t.Fatalf("step %d took %d looks", steps, work)
 		}
 	}
 }

@@ -31,8 +31,10 @@ type keptCalendar []stamp.Time
 
 // keep joins buckets, since a restart waits while they are written and read.
 func (c *calendar) keep() (due keptCalendar) {
-	for joined := range slices.Chunk(c.due, 4) {
-		due = append(due, slices.Min(joined))
+	const joined = 4
+	due = slices.Repeat(keptCalendar{stamp.Never}, (len(c.due)+joined-1)/joined)
+	for i := range c.due {
+		due[i/joined] = min(due[i/joined], c.dueAt(i))
 	}
 	return due
 }
