@@ -135,11 +135,11 @@ func (c *benchRunCmd) Run(ctx context.Context) error {
 		progress = io.Discard
 	}
 	record, err := bench.Run(ctx, c.Config, target, progress)
-	if err != nil || record == nil {
+	if record == nil || err != nil && ctx.Err() == nil {
 		return err
 	}
 	fmt.Fprintln(progress)
-	return c.print(record)
+	return errors.Join(c.print(record), err) // a run that was interrupted reports what it had
 }
 
 type benchPeakCmd struct {

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc64"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // images are a machine's. None is ever deleted, since a backup of the journal stands for one of its images too.
@@ -17,6 +20,11 @@ type images struct {
 	writing, finishing bool
 	// mostWritten is the most bytes that have waited for it.
 	mostWritten int
+	// loading counts the node's Loaders that have yet to end. LoadTakes, unless zero, is about how long each takes.
+	loading   int
+	loadTakes stamp.Time
+	// stuck names one whose blocks do not come.
+	stuck uint64
 }
 
 type imageFile struct {
@@ -83,42 +91,90 @@ func (is *images) file(name uint64) *imageFile {
 	return is.files[name]
 }
 
-// loadImages follows a replay.
-func (m *machine) loadImages() {
+// beginLoading follows a replay.
+func (m *machine) beginLoading() []*node.Loader {
 	for _, name := range m.node.Images() {
 		if !m.disk.images.file(name).synced {
 			m.w.failf("bad journal: %v names an image that was not synced", m)
 		}
 		m.w.count("images loaded")
 	}
-	damage, err := m.node.LoadImages(func(name uint64) node.ImageReader { return &imageReader{file: m.disk.images.files[name]} })
-	if err != nil {
-		m.w.failf("bad image: %v: %v", m, err)
-	}
-	for _, d := range damage {
-		m.w.logf("%v finds an image of shard %d damaged", m, d.Shard)
-		if m.w.count("images found damaged"); !m.damaged {
-			m.w.failf("needless doubt: %v has been ready since its image of shard %d was damaged", m, d.Shard)
+	return m.node.BeginLoading()
+}
+
+// imageLoad is a goroutine of the host. Next is its place in the file, which is nil between images.
+type imageLoad struct {
+	*node.Loader
+	file  *imageFile
+	shard keyspace.Shard
+	next  int
+	block []byte
+}
+
+// loadImages follows a Start. It takes no time, a little, or so long that the node's other replicas serve meanwhile.
+func (m *machine) loadImages(loaders []*node.Loader) {
+	w, boots := m.w, m.boots
+	m.disk.images.loading = len(loaders)
+	for _, loader := range loaders {
+		l, takes := &imageLoad{Loader: loader}, cmp.Or(m.disk.images.loadTakes, pick(w.dice, 0, 10*ms, 400*ms))
+		blocks := 1
+		for _, name := range m.node.Images() {
+			blocks += len(m.disk.images.files[name].blocks)
 		}
+		var step func()
+		step = func() {
+			m.whenRunning(func() {
+				if m.boots != boots {
+					return
+				}
+				m.enter()
+				more, waits := m.loadStep(l)
+				if m.leave(); waits {
+					w.after(ms, step)
+				} else if more {
+					w.after(w.between(0, takes/stamp.Time(blocks)), step)
+				}
+			})
+		}
+		w.after(0, step)
 	}
 }
 
-type imageReader struct {
-	file *imageFile
-	next int
-	last []byte
-}
-
-func (r *imageReader) Next() []byte {
-	if clear(r.last); r.next == len(r.file.blocks) {
-		return nil
+func (m *machine) loadStep(l *imageLoad) (more, waits bool) {
+	w := m.w
+	switch {
+	case l.Pending():
+		if l.LoadApart() {
+			w.count("steps of images loaded apart")
+			return true, false
+		}
+		return true, !l.Load()
+	case l.file == nil:
+		shard, name, ok := l.Next()
+		if !ok {
+			m.disk.images.loading--
+			return false, false
+		}
+		l.file, l.shard, l.next = m.disk.images.files[name], shard, 0
+	case l.file == m.disk.images.files[m.disk.images.stuck]:
+		return true, true
+	case l.next < len(l.file.blocks):
+		clear(l.block) // shows up a node that keeps it
+		l.block, l.next = bytes.Clone(l.file.blocks[l.next]), l.next+1
+		if err := l.Decode(l.block); err != nil {
+			w.failf("bad image: %v: %v", m, err)
+		}
+	default:
+		if !l.End(l.file.sum()) {
+			w.logf("%v finds an image of shard %d damaged", m, l.shard)
+			if w.count("images found damaged"); !m.damaged {
+				w.failf("needless doubt: %v has been ready since its image of shard %d was damaged", m, l.shard)
+			}
+		}
+		l.file = nil
 	}
-	r.last = bytes.Clone(r.file.blocks[r.next])
-	r.next++
-	return r.last
+	return true, false
 }
-
-func (r *imageReader) Close() (uint64, error) { return r.file.sum(), nil }
 
 // namedImages returns those that the journal names, and has not cleared since.
 func (m *machine) namedImages() (names []uint64) {

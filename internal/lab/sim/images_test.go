@@ -39,11 +39,17 @@ func (m *machine) startEmpty() {
 	m.start()
 }
 
+// startAndLoad returns in the moment that the last image has been loaded, before any peer can have helped.
+func (m *machine) startAndLoad() {
+	m.start()
+	m.w.runUntilStep("its images are loaded", func() bool { return m.disk.images.loading == 0 })
+}
+
 // expectWholeDisk has the first machine replay its disk, which must give all the keys with no peer's help.
 func (w *world) expectWholeDisk(keys int) {
 	m := w.machines[0]
 	m.stop(ms)
-	m.start()
+	m.startAndLoad()
 	status := m.node.Status().Replicas[0]
 	if status.Keys+status.Unsettled < keys {
 		w.failf("%v has %d of %d keys on its disk", m, status.Keys+status.Unsettled, keys)
@@ -253,7 +259,7 @@ func TestImagesBringTheirDictionaries(t *testing.T) {
 		w.runFor(second)
 		m.imageAll()
 		m.stop(ms)
-		m.start()
+		m.startAndLoad()
 		if len(slices.Collect(m.packer.Dictionaries())) == 0 {
 			w.failf("%v has started with no dictionary", m)
 		}

@@ -32,7 +32,7 @@ const keptShare, minKeptBytes = 5, 4 << 20
 
 var (
 	errBacklog = errors.New("too much is in the node's logs, or waits on its disk")
-	errCopying = errors.New("the node is part of the way through a large copy")
+	errCopying = errors.New("the node is part of the way through a large copy, or through its images")
 )
 
 // Keep ends the node. Take the journal before it, and once more afterwards unless it fails.

@@ -152,6 +152,8 @@ const (
 	unwrittenShare, maxUnwrittenBytes = 2, 64 << 20
 	// loadRoundBytes is the most that an arena takes from images before memory is measured again.
 	loadRoundBytes = 16 << 20
+	// loadTogether records take a few microseconds, which is how long a call may wait for a Loader.
+	loadTogether = 32
 	// heapOverhead is because the collector lets garbage grow as large as what is live.
 	heapOverhead = 2
 )
@@ -161,6 +163,8 @@ const (
 	// A starting node calls the rest of its region at most maxLinkGap apart, and all within linkWithin.
 	maxLinkGap = 20 * ms
 	linkWithin = 2 * stamp.Second
+	// A start loads one image at a time while calls take over loadingDelay at each stage.
+	loadingDelay = 2 * ms
 	// backedWithin is how long a linked node waits to hear of a replica that serves.
 	backedWithin = stamp.Second
 	// The nodes of a machine start together, and for some seconds their handshakes fill it.

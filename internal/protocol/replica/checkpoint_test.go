@@ -66,7 +66,7 @@ func TestEveryStepOfACheckpointIsBounded(t *testing.T) {
 		if err != nil || len(after.Images()) != 1 {
 			t.Fatalf("the journal names %d images; %v", len(after.Images()), err)
 		}
-		after.Load(m.(*wire.Settled))
+		after.Load(m.(*wire.Settled).Records, m.(*wire.Settled).Keys)
 		image = rest
 	}
 	settleBulk(after, entries)

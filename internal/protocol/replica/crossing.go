@@ -22,7 +22,7 @@ const (
 
 // noteCrossing comes before the store takes a record, whose entry may be nil.
 func (s *decisions) noteCrossing(key []byte, r *mvcc.Record, e *mvcc.Entry) {
-	if !s.crossings.Concern(r) || !s.started || keyspace.Reserved(key) { // a replay has the notes themselves
+	if !s.crossings.Concern(r) || !s.started || keyspace.Reserved(key) || e == nil && s.loadsNoted() { // a replay has the notes themselves
 		return
 	}
 	hash := keyspace.Hash(key)

@@ -6,8 +6,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/disk"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
-	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // images keeps the bulk of a replica's settled records out of its journal, in files that the
@@ -21,15 +19,13 @@ import (
 //     journal, with the images that it names, is one that holds the records themselves.
 //   - The store may have records of a copy's image that is not named yet. Until it is,
 //     no copy ends and the replica does not become active, so it vouches for none of them.
-//   - Records are joined in any order. So a start loads its images after the whole journal.
+//   - Records are joined in any order. So a start loads its images after the whole journal; see loading.go.
 type images struct {
 	imagesUses
 	// named are those that a replay of the journal would load. The first so many were named
 	// before the latest checkpoint began, and are needless once that has ended.
 	named            []wire.Imaged
 	beforeCheckpoint int
-	// damaged are those that the start found to lack some blocks, as they are now.
-	damaged []wire.Imaged
 
 	ofCopy, ofCheckpoint draft
 }
@@ -112,34 +108,11 @@ func (s *images) forget() {
 
 func (s *images) replay(m *wire.Imaged) {
 	s.store.Leap(&m.Horizon)
-	if i := slices.IndexFunc(s.named, func(old wire.Imaged) bool { return old.Name == m.Name }); i >= 0 {
+	if i := s.indexOf(m.Name); i >= 0 {
 		s.named[i] = *m
 	} else if !m.Damaged {
 		s.named = append(s.named, *m)
 	}
-}
-
-// loaded takes the sum of the blocks that a start has found in an image, and reports whether those were all.
-func (s *images) loaded(name, sum uint64) (whole bool) {
-	s.env.Arenas[s.arena].Filled()
-	m := &s.named[slices.IndexFunc(s.named, func(m wire.Imaged) bool { return m.Name == name })]
-	if m.Sum == sum {
-		return true
-	}
-	m.Sum, m.Damaged = sum, true
-	s.damaged = append(s.damaged, *m)
-	// It may have lost a tombstone, and kept a value that this beat. Others have that only until they purge further.
-	s.stable, s.purged = min(s.stable, m.Purged), min(s.purged, m.Purged)
-	return false
-}
-
-// noteDamage follows the journal's record that the replica vouches for nothing. Once it has
-// copied what it lacks, a later start must not doubt it for the same damage.
-func (s *images) noteDamage() {
-	for i := range s.damaged {
-		s.journal.promise(&s.damaged[i])
-	}
-	s.damaged = nil
 }
 
 // Images returns the names of those that the replica needs. The first are the journal's, in its order.
@@ -168,43 +141,4 @@ func (s *Replica) ImageFinished(name, sum uint64) bool {
 		return false
 	}
 	return true
-}
-
-// LoadsApart reports whether Load now touches nothing but the replica and its arena.
-func (s *Replica) LoadsApart() bool { return s.replaying.putsOff() }
-
-// Load takes some records of its Images, between Replay and Start.
-func (s *Replica) Load(m *wire.Settled) { s.intake.putScanned(m.Records, m.Keys) }
-
-// Loaded follows an image's last Load, with the sum of its sound blocks. It reports whether those were all.
-func (s *Replica) Loaded(name, sum uint64) (whole bool) { return s.images.loaded(name, sum) }
-
-// putScanned is putOrSpill for a run of records from a table of so many keys. It returns those that the store lacked, in their place.
-func (s *intake) putScanned(records []wire.KeyRecord, keys int) (lacked []wire.KeyRecord) {
-	var bytes int64
-	for i := range records {
-		bytes += int64(table.Footprint(records[i].Key, &records[i].Record))
-	}
-	roomy := s.env.PutsOff || s.env.Arenas.Bytes()+s.env.Incoming+2*bytes < s.env.ArenaBytes
-	s.versions.leads.addSettled(s.env.Now)
-	if roomy {
-		s.env.Arenas[s.arena].Fill()
-	}
-	for i := range records {
-		var lacks bool
-		r := &records[i]
-		if roomy {
-			s.decisions.noteCrossing(r.Key, &r.Record, nil)
-			s.tally.now = max(s.tally.now, mvcc.Reached(&r.Record))
-			lacks = s.store.PutScanned(r.Key, &r.Record, keys)
-		} else {
-			lacks = s.store.Lacks(r.Key, &r.Record)
-			s.putOrSpill(r)
-		}
-		if lacks {
-			records[len(lacked)] = *r
-			lacked = records[:len(lacked)+1]
-		}
-	}
-	return lacked
 }

@@ -272,7 +272,7 @@ func (s *journal) stampAbove(t stamp.Time) {
 
 // start works out what the replayed journal proves. Whole says that it lacks nothing.
 func (s *journal) start(whole bool) {
-	s.history.end.Whole, s.gate.Unsaved = s.history.end.Whole && whole, true
+	s.history.end.Whole, s.gate.Unsaved, s.stoppedUnder = s.history.end.Whole && whole, true, 0
 	s.replayJournalEnd()
 	s.exact = whole && s.id.Complete && !ofFirstRelease(s.local().lineages())
 	if !s.toldNothingMore() {

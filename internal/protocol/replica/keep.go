@@ -27,8 +27,8 @@ type Kept struct {
 	Unbroken bool
 }
 
-// CanKeep reports whether the journal, with the images that it names, has all that the table does.
-func (s *Replica) CanKeep() bool { return !s.images.ofCopy.open() }
+// CanKeep reports whether the journal, with the images that it names, has just what the table does.
+func (s *Replica) CanKeep() bool { return !s.images.ofCopy.open() && !s.Loading() }
 
 // KeepRest writes the end of a checkpoint that leaves the table out. It also tells
 // whether the journal's own latest checkpoint has all of this replica.

@@ -21,11 +21,11 @@ var (
 	stretchBytes, stretchesAhead = 2 << 20, 4
 )
 
-// addArenas returns enough for the limit. Unless some were kept, it returns as many as are worth filling at once.
+// addArenas returns enough for the limit. Unless some were kept, it returns one for each replica that is worth filling apart.
 func addArenas(arenas slab.Arenas, journalBytes, memoryLimit int64) (slab.Arenas, error) {
 	want := 1 + memoryLimit/arenaShareBytes
 	if len(arenas) == 0 {
-		want = max(want, min(journalBytes/arenaJournalBytes, memoryLimit/arenaLimitBytes, int64(threads.Most())))
+		want = max(want, min(journalBytes/arenaJournalBytes, memoryLimit/arenaLimitBytes, int64(max(threads.Most(), usualReplicas))))
 	}
 	for int64(len(arenas)) < want {
 		a, err := newArena()
@@ -37,6 +37,9 @@ func addArenas(arenas slab.Arenas, journalBytes, memoryLimit int64) (slab.Arenas
 	}
 	return arenas, nil
 }
+
+// usualReplicas is more than most nodes have. Those that share an arena wait for each other's images.
+const usualReplicas = 8
 
 // arenaShareBytes is the most of the limit that falls to one arena, which leaves it room for uneven shards.
 const arenaShareBytes = slab.MaxBytes / 4

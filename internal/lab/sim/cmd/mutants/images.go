@@ -2,6 +2,7 @@ package main
 
 const (
 	images     = "protocol/replica/images.go"
+	loading    = "protocol/replica/loading.go"
 	copying    = "protocol/replica/copy.go"
 	checkpoint = "protocol/replica/checkpoint.go"
 )
@@ -14,12 +15,16 @@ var imageMutants = []mutant{
 	{"checkpointEndsUnsynced", checkpoint, "&& s.images.finish(image) {", "&& (s.images.finish(image) || true) {"},
 	{"imageUnnamed", images, "s.journal.promise(&s.named[len(s.named)-1])", "_ = s.named"},
 	{"keptCursorPastImage", checkpoint, "return s.journalledTo", "return s.checkpointAt"},
-	{"keptMidCopy", "protocol/replica/keep.go", "return !s.images.ofCopy.open()", "return true"},
+	{"keptMidCopy", "protocol/replica/keep.go", "return !s.images.ofCopy.open() &&", "return"},
 	{"keptWithoutImages", "protocol/replica/keep.go", "= k.Unbroken, k.Images, k.ImagesBefore", "= k.Unbroken, nil, 0"},
 	{"laterImagesDropped", images, "slices.Delete(s.named, 0, s.beforeCheckpoint), 0", "s.named[max(len(s.named)-1, 0):], 0"},
 	{"oldImagesKept", images, "slices.Delete(s.named, 0, s.beforeCheckpoint), 0", "s.named, 0"},
 	{"clearedImagesKept", "protocol/replica/stages.go", "s.images.forget()", "_ = s"},
-	{"damageOverlooked", images, "if m.Sum == sum {", "if true {"},
-	{"damageUnrecorded", images, "s.journal.promise(&s.damaged[i])", "_ = i"},
-	{"damageKeepsStable", images, "min(s.stable, m.Purged), min(s.purged, m.Purged)", "s.stable+0, s.purged+0"},
+	{"damageOverlooked", loading, "if m.Sum == sum {", "if true {"},
+	{"damageUnrecorded", loading, "s.journal.promise(m)", "_ = m"},
+	{"damageKeepsStable", loading, "min(s.stable, m.Purged), min(s.purged, m.Purged)", "s.stable+0, s.purged+0"},
+	{"damageKeepsClaims", loading, "s.replaying.distrust()", "_ = s"},
+	{"answersWhileLoading", "protocol/node/node.go", " && !s.Loading() {", " {"},
+	{"checkpointWhileLoading", checkpoint, " || s.Loading() {", " {"},
+	{"keptWhileLoading", "protocol/replica/keep.go", " && !s.Loading() }", " }"},
 }
