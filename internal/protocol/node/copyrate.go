@@ -20,7 +20,7 @@ type pacing struct {
 	// usualDelay is that of calls before copying began, and earned the rate that has left it about so.
 	usualDelay float64
 	earned     int64
-	// usualSync is the node's SyncWait of when copies last had earned nothing. If syncs stay slow
+	// usualSync is the node's SyncWait of when copies last had earned next to nothing. If syncs stay slow
 	// once those have yielded, something else is the cause.
 	syncs     syncTimes
 	usualSync stamp.Time
@@ -57,28 +57,32 @@ func (n *Node) paceCopies() {
 	least := p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
 	full, delay := env.Tuning.CopyRate, max(n.gateway.Delay(), env.Repair.CopiersQueueing())
 	sync := n.SyncWait()
-	if p.earned < least && sync > 0 {
+	if p.earned < 2*least && sync > 0 {
 		p.usualSync += (sync - p.usualSync) * min(elapsed, earnSpan) / earnSpan
 	}
-	if env.Mono-p.began > crowdSpan && float64(sync) > syncFactor*float64(p.usualSync)+float64(delaySlack) {
-		delay = stamp.Never
-	}
-	env.Repair.Copies.Rate = min(p.earn(least, full, delay, env.Mono, elapsed), full)
+	strain := float64(sync) / (syncFactor*float64(p.usualSync) + float64(delaySlack))
+	env.Repair.Copies.Rate = min(p.earn(least, full, delay, strain, env.Mono, elapsed), full)
 	env.Repair.Earned.Rate = p.earned
 }
 
-// earn returns a rate from least up, given the present delay of calls. It passes full only as far as copies use it.
-func (p *pacing) earn(least, full int64, delay, now, elapsed stamp.Time) int64 {
+// earn returns a rate from least up, given the present delay of calls, and that of syncs as a part of what they
+// may take. It passes full only as far as copies use it.
+//
+// The rate moves in proportion to the distance from the limit. So it settles where the mean delay is
+// at the limit, however that is scattered, and the noise of a busy machine does not stop a copy.
+func (p *pacing) earn(least, full int64, delay stamp.Time, syncs float64, now, elapsed stamp.Time) int64 {
+	over := max(float64(delay)/(delayFactor*p.usualDelay+float64(delaySlack)), syncs) - 1
 	switch {
 	// A node that has only taken copies since its start, as a new region's founder has, must learn its delay too.
 	case p.began == now, p.progress.shards > 0 && p.sourced.rate < noSourceRate:
 		p.usualDelay += (float64(delay) - p.usualDelay) * float64(min(elapsed, trafficSpan)) / float64(trafficSpan)
 		p.earned = 0
-	case float64(delay) > delayFactor*p.usualDelay+float64(delaySlack):
-		p.earned -= p.earned * int64(min(elapsed, yieldSpan)) / int64(yieldSpan)
+	case over > 0:
+		p.earned -= int64(float64(p.earned) * min(over, 1) * float64(min(elapsed, yieldSpan)) / float64(yieldSpan))
 	case now-p.stepAt < earnSpan && now-p.began > crowdSpan:
 		p.earned = max(p.earned, least)
-		p.earned = min(p.earned+p.earned*int64(min(elapsed, earnSpan))/int64(earnSpan), max(full, 2*p.sourced.rate))
+		gain := min(-over/float64(yieldSpan), 1/float64(earnSpan)) * float64(min(elapsed, earnSpan))
+		p.earned = min(p.earned+int64(float64(p.earned)*gain), max(full, 2*p.sourced.rate))
 	}
 	return max(least, p.earned)
 }

@@ -63,7 +63,7 @@ func TestCopiesSpeedUpUntilTheyDelayCalls(t *testing.T) {
 			} else if rate > harmless {
 				delay *= 2
 			}
-			rate = p.earn(least, full, delay, now, beat)
+			rate = p.earn(least, full, delay, 0, now, beat)
 		}
 	}
 	for _, c := range []struct {
@@ -130,9 +130,26 @@ func TestANodeThatHasTakenCopiesSinceItsStartEarnsARateAsASource(t *testing.T) {
 		if p.stepAt, p.progress.shards = now, 1; now > 10*stamp.Second {
 			p.progress.shards, p.sourced.rate = 0, rate
 		}
-		rate = p.earn(2*mib, 128*mib, ms, now, beat)
+		rate = p.earn(2*mib, 128*mib, ms, 0, now, beat)
 	}
 	if rate < 128*mib {
 		t.Errorf("its calls take no longer than before, yet it sends %d MiB a second", rate/mib)
+	}
+}
+
+// Calls take as long as before on average, but a third of the time they take far longer.
+func TestNoiseDoesNotStopACopy(t *testing.T) {
+	const mib, beat = 1 << 20, 4 * ms
+	var p pacing
+	var rate int64
+	for now := beat; now < 20*stamp.Second; now += beat {
+		if p.stepAt = now; now < 10*stamp.Second {
+			p.began = now
+		}
+		delay := [...]stamp.Time{2 * ms, 2 * ms, 5 * ms}[now/(40*ms)%3]
+		rate = p.earn(2*mib, 128*mib, delay, 0, now, beat)
+	}
+	if rate < 100*mib {
+		t.Errorf("it sends %d MiB a second", rate/mib)
 	}
 }

@@ -189,7 +189,7 @@ const (
 	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
 	hurryAfter = 120 * stamp.Second
 	// Copies earn a higher rate while calls take at most delayFactor times as long as before, and
-	// delaySlack more. It rises e-fold in each earnSpan, and otherwise falls so in each yieldSpan.
+	// delaySlack more. It rises e-fold in each earnSpan at most, and at twice that delay falls so in each yieldSpan.
 	// See journal/decisions/repair/repair-at-real-sizes.md.
 	delayFactor, delaySlack = 1.25, ms / 4
 	earnSpan, yieldSpan     = 300 * ms, 100 * ms

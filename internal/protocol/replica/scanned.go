@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
@@ -36,18 +39,21 @@ func (s *intake) putScanned(records []wire.KeyRecord, keys int) (lacked []wire.K
 func (s *intake) putInRoom(records []wire.KeyRecord, keys int) (lacked []wire.KeyRecord) {
 	s.versions.leads.addSettled(s.env.Now)
 	s.env.Arenas[s.arena].Fill()
-	kept := 0
-	for i := range records {
-		r := &records[i]
-		s.decisions.noteCrossing(r.Key, &r.Record, nil)
-		s.tally.now = max(s.tally.now, mvcc.Reached(&r.Record))
-		if !s.store.PutScanned(r.Key, &r.Record, keys) {
-			continue
+	var hashes [mvcc.ScannedTogether]uint64
+	lacked = records[:0]
+	for few := range slices.Chunk(records, len(hashes)) {
+		for i := range few {
+			hashes[i] = keyspace.Hash(few[i].Key)
 		}
-		if kept != i {
-			records[kept] = *r
+		s.store.WarmScanned(hashes[:len(few)])
+		for i := range few {
+			r := &few[i]
+			s.decisions.noteCrossing(r.Key, &r.Record, nil)
+			s.tally.now = max(s.tally.now, mvcc.Reached(&r.Record))
+			if s.store.PutScanned(hashes[i], r.Key, &r.Record, keys) {
+				lacked = append(lacked, *r)
+			}
 		}
-		kept++
 	}
-	return records[:kept]
+	return lacked
 }

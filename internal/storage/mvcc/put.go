@@ -43,12 +43,13 @@ func (s *Store) putEntry(e *Entry) {
 	}
 }
 
-func (s *Store) joinAt(at *slot, hash uint64, key []byte, r *Record, h *history) {
+func (s *Store) joinAt(at *slot, hash uint64, key []byte, r *Record, h *history) (changed bool) {
 	joined, added := s.joiner.join(&at.old, r, h)
 	if at.had && !added {
-		return
+		return false
 	}
 	s.replace(at, hash, key, &joined)
+	return true
 }
 
 func (s *Store) replace(at *slot, hash uint64, key []byte, r *Record) {

@@ -30,7 +30,7 @@ func (r *rig) load(ctx context.Context) error {
 // bookings starts the checked workload, and returns once that is measuring.
 func (r *rig) bookings(ctx context.Context) (began time.Time, stop func() (report.Summary, error), err error) {
 	const longest = time.Hour
-	began = time.Now().Add(5 * time.Second).Truncate(time.Second)
+	began = time.Now().Add(4 * time.Second).Truncate(time.Second)
 	cmd := r.command(ctx, "bench", "--json", "--quiet", "--duration", longest.String(), "--keys", "50000", "--start", fmt.Sprint(began.Unix()),
 		"--value-size", fmt.Sprint(*valueBytes), "--rate", fmt.Sprint(*rate*len(r.File().Nodes)))
 	var out, complaints bytes.Buffer
@@ -50,7 +50,7 @@ func (r *rig) bookings(ctx context.Context) (began time.Time, stop func() (repor
 const header = "job       node GB  disk GB  seconds  first shard  copied MB  stood still ms  booking p99 ms  worst second  slowest read ms  refused  aborted  wrong"
 
 // The seconds of a job count until aftermath past its end, and the bookings go on until all of those have ended.
-const aftermath, lastBookings = 2 * time.Second, 4 * time.Second
+const aftermath, lastBookings = 2 * time.Second, 2 * time.Second
 
 // measure prints a row under the header.
 func (r *rig) measure(ctx context.Context, j job) error {
