@@ -32,9 +32,9 @@ scenario_writes() { pipeline -writes 1; }
 scenario_replay() {
 	kill "${pids[0]}"
 	wait "${pids[0]}"
-	cat "$data"/n0/journal/*.log >/dev/null # so that the disk is not what is timed
 	serve 0 "$server_cores"
 	await "the replay" grep -q "journal replayed" "$data/n0.log"
+	compgen -G "$data/n0/journal/*.image" >/dev/null && await "the images" grep -q "images loaded" "$data/n0.log"
 	grep -o 'bytes=.*' "$data/n0.log"
 }
 

@@ -55,7 +55,7 @@ func (n *Node) paceCopies() {
 	}
 	n.followCopies(elapsed)
 	least := p.rate(env.Tuning.CopyRate, env.Mono, n.gateway.Strained())
-	full, delay := env.Tuning.CopyRate, max(n.gateway.Delay(), env.Repair.CopiersQueueing())
+	full, delay := env.Tuning.CopyRate, max(n.gateway.Delay(), env.Repair.CopiersQueueing(env.Mono-2*yieldSpan))
 	sync := n.SyncWait()
 	if p.earned < 2*least && sync > 0 {
 		p.usualSync += (sync - p.usualSync) * min(elapsed, earnSpan) / earnSpan

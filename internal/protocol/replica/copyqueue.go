@@ -27,12 +27,13 @@ type heldCopy struct {
 	// since is when it came or last took a step, and step is the Scheduler's count then.
 	since stamp.Time
 	step  uint64
+	came  stamp.Time
 }
 
 func (s *copySource) holdCopy(from topology.NodeID, m *wire.Copy) {
 	q := &s.env.Repair
 	q.release(s, from)
-	q.held = append(q.held, heldCopy{s, from, *m, s.env.Mono, q.steps})
+	q.held = append(q.held, heldCopy{s, from, *m, s.env.Mono, q.steps, s.env.Mono})
 }
 
 func (q *copyQueue) release(s *copySource, copier topology.NodeID) {
@@ -50,11 +51,12 @@ func (s *copySource) dropHeldCopies() {
 	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.source == s })
 }
 
-// CopiersQueueing returns the longest that work waits at the nodes whose copies in bulk are under way here.
-func (q *copyQueue) CopiersQueueing() (most stamp.Time) {
+// CopiersQueueing returns the longest that work waits at the nodes whose copies in bulk are under way here. It goes
+// only by requests that came after a time: a copy that has slowed down would otherwise wait long for better news.
+func (q *copyQueue) CopiersQueueing(after stamp.Time) (most stamp.Time) {
 	for i := range q.held {
-		if m := &q.held[i].request; m.Bulk {
-			most = max(most, m.Queueing)
+		if h := &q.held[i]; h.request.Bulk && h.came > after {
+			most = max(most, h.request.Queueing)
 		}
 	}
 	return most

@@ -19,6 +19,8 @@ var (
 	arenaJournalBytes, arenaLimitBytes int64 = 192 << 20, 512 << 20
 	// A stretch is some milliseconds of work, and stretchesAhead of them may wait for the node.
 	stretchBytes, stretchesAhead = 2 << 20, 4
+	// The node foresees so many more: some seconds of a busy journal.
+	stretchesForeseen = 32
 )
 
 // addArenas returns enough for the limit. Unless some were kept, it returns one for each replica that is worth filling apart.
@@ -63,7 +65,7 @@ func openJournal(dir string, n *node.Node, arenas int) (*wal.Journal, wal.Recove
 	go p.feed(n)
 	finish := sync.OnceValue(p.finish)
 	defer finish() //nolint:errcheck // Open has returned that error, or an earlier one
-	return wal.Open(dir, wal.Replayer{Foresee: p.foresee, Replay: p.replay, Finish: finish})
+	return wal.Open(dir, wal.Replayer{Replay: p.replay, Finish: finish, Uncached: true})
 }
 
 // stretch is some consecutive batches of the journal.
@@ -86,34 +88,38 @@ func (s *stretch) decode() {
 
 // pipeline takes batches from the goroutine that reads the journal, to one that feeds the node.
 type pipeline struct {
+	// held have been read, and next is being. Foreseen has the frames of those that the node has yet to be shown.
+	held        []*stretch
 	next        *stretch
+	foreseen    []byte
 	full, spare chan *stretch
 	// ended is closed once the feeder has stopped, for err or at the journal's end.
 	ended chan struct{}
 	err   error
 }
 
-func (p *pipeline) foresee(batch []byte) {
-	p.next.foreseen = wire.AppendForeseen(p.next.foreseen, batch)
-}
-
 func (p *pipeline) replay(batch []byte) error {
 	s := p.next
-	s.bytes = append(s.bytes, batch...)
+	s.bytes, p.foreseen = append(s.bytes, batch...), wire.AppendForeseen(p.foreseen, batch)
 	s.ends = append(s.ends, len(s.bytes))
 	if len(s.bytes) < stretchBytes {
 		return nil
 	}
-	return p.pass()
-}
-
-func (p *pipeline) pass() error {
-	s := p.next
 	select {
 	case p.next = <-p.spare:
 	default:
 		p.next = new(stretch)
 	}
+	if p.held = append(p.held, s); len(p.held) <= stretchesForeseen {
+		return nil
+	}
+	return p.pass()
+}
+
+// pass gives the feeder the oldest stretch that is held.
+func (p *pipeline) pass() error {
+	s := p.held[0]
+	p.held, s.foreseen, p.foreseen = p.held[1:], p.foreseen, s.foreseen
 	s.decoded.Go(s.decode)
 	select {
 	case p.full <- s:
@@ -124,7 +130,11 @@ func (p *pipeline) pass() error {
 }
 
 func (p *pipeline) finish() error {
-	_ = p.pass() // its error is p.err
+	for p.held = append(p.held, p.next); len(p.held) > 0; {
+		if p.pass() != nil { // its error is p.err
+			break
+		}
+	}
 	close(p.full)
 	<-p.ended
 	return p.err

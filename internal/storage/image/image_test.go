@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/storage/direct"
 )
 
 // blocks end before, at and after the ends of transfers.
 var blocks = [][]byte{
-	{1}, bytes.Repeat([]byte{2}, transferBytes-headBytes-2*blockHeadBytes-1), bytes.Repeat([]byte{3}, 2*transferBytes+5), {4, 4},
+	{1}, bytes.Repeat([]byte{2}, direct.TransferBytes-headBytes-2*blockHeadBytes-1), bytes.Repeat([]byte{3}, 2*direct.TransferBytes+5), {4, 4},
 }
 
 func write(t *testing.T, d *Dir, name uint64) (sum uint64) {
@@ -52,11 +53,11 @@ func TestOnlyAWholeImageHasItsSum(t *testing.T) {
 	}{
 		{"whole", whole, []byte{1, 2, 3, 4}},
 		{"with a damaged head", flip(9), []byte{1, 2, 3, 4}},
-		{"with damaged content", flip(transferBytes + 99), []byte{1, 2, 4}},
+		{"with damaged content", flip(direct.TransferBytes + 99), []byte{1, 2, 4}},
 		{"with a damaged checksum", flip(headBytes + 8), []byte{2, 3, 4}},
-		{"with a damaged length", flip(transferBytes), []byte{1, 2}},
-		{"cut between blocks", whole[:transferBytes], []byte{1, 2}},
-		{"cut in a block", whole[:2*transferBytes+1], []byte{1, 2}},
+		{"with a damaged length", flip(direct.TransferBytes), []byte{1, 2}},
+		{"cut between blocks", whole[:direct.TransferBytes], []byte{1, 2}},
+		{"cut in a block", whole[:2*direct.TransferBytes+1], []byte{1, 2}},
 		{"empty", nil, nil},
 	} {
 		testutil.NoError(t, os.WriteFile(d.Path(7), c.file, fileMode))

@@ -4,38 +4,28 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"syscall"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/direct"
 )
 
-// Reader gives back the sound blocks of an image. It reads a few transfers ahead.
+// Reader gives back the sound blocks of an image.
 //
 // Damage is no error: blocks are then left out, and the Sum is another. An image that is missing has no blocks.
 type Reader struct {
 	name, sum uint64
 	file      *os.File
-	// ahead has the transfers that are being read, in order. The next begins at unread.
-	ahead  []chan transfer
-	unread int64
-	waited time.Duration
-	// left is the end of current, and begins at offset.
-	current, left []byte
-	offset        int64
+	in        *direct.Reader
+	// offset is that of the next byte.
+	offset int64
 	// joined has the last block that lay in several transfers.
 	joined []byte
 	ended  bool
 	err    error
 }
-
-type transfer struct {
-	content []byte
-	err     error
-}
-
-// transfersAhead keep a disk busy, and no other user of it waiting for long.
-const transfersAhead = 3
 
 // Open begins to read an image. Call Close.
 func (d *Dir) Open(name uint64) *Reader {
@@ -47,10 +37,7 @@ func (d *Dir) Open(name uint64) *Reader {
 		}
 		return r
 	}
-	passCacheBy(f)
-	for range transfersAhead {
-		r.readAhead()
-	}
+	r.in = direct.NewReader(f)
 	if err := checkFormat(r.take(headBytes)); err != nil {
 		r.ended, r.err = true, err
 	}
@@ -76,55 +63,30 @@ func (d *Dir) CheckFormats(names []uint64) error {
 	return nil
 }
 
-func (r *Reader) readAhead() {
-	read, offset := make(chan transfer, 1), r.unread
-	r.ahead, r.unread = append(r.ahead, read), offset+transferBytes
-	go func() {
-		// A read of a file is short only at its end, and a second one from there would not be aligned.
-		content := transfers.Get()
-		n, err := syscall.Pread(int(r.file.Fd()), content, offset)
-		for errors.Is(err, syscall.EINTR) {
-			n, err = syscall.Pread(int(r.file.Fd()), content, offset)
-		}
-		read <- transfer{content[:max(n, 0)], err}
-	}()
-}
-
-// nextTransfer returns nil after the last.
-func (r *Reader) nextTransfer() []byte {
-	began := time.Now()
-	next := <-r.ahead[0]
-	r.ahead, r.waited, r.err = r.ahead[1:], r.waited+time.Since(began), errors.Join(r.err, next.err)
-	if len(next.content) == 0 {
-		transfers.Put(next.content)
-		return nil
-	}
-	r.readAhead()
-	return next.content
-}
-
 // Waited returns how long the Reader has waited for the disk in all.
-func (r *Reader) Waited() time.Duration { return r.waited }
+func (r *Reader) Waited() time.Duration {
+	if r.in == nil {
+		return 0
+	}
+	return r.in.Waited()
+}
 
 // take returns the next bytes, which are good until the next call, or nil if the image lacks so many.
-func (r *Reader) take(bytes int) (taken []byte) {
+func (r *Reader) take(bytes int) []byte {
 	r.offset += int64(bytes)
-	if bytes <= len(r.left) {
-		taken, r.left = r.left[:bytes:bytes], r.left[bytes:]
-		return taken
-	}
-	for r.joined = r.joined[:0]; ; {
-		n := min(bytes-len(r.joined), len(r.left))
-		if r.joined, r.left = append(r.joined, r.left[:n]...), r.left[n:]; len(r.joined) == bytes {
-			return r.joined
-		}
-		transfers.Put(r.current)
-		r.current = r.nextTransfer()
-		if r.left = r.current; r.current == nil {
-			r.ended = true
+	for r.joined = r.joined[:0]; len(r.joined) < bytes; {
+		part, err := r.in.Take(bytes - len(r.joined))
+		if r.ended = err != nil; r.ended {
+			if !errors.Is(err, io.EOF) {
+				r.err = err
+			}
 			return nil
+		} else if len(part) == bytes {
+			return part
 		}
+		r.joined = append(r.joined, part...)
 	}
+	return r.joined
 }
 
 // Next returns the content of the next sound block, which is good until the next call, or nil after the last.
@@ -149,11 +111,8 @@ func (r *Reader) Next() []byte {
 
 // Close returns the Sum of the blocks that Next has given.
 func (r *Reader) Close() (sum uint64, err error) {
-	transfers.Put(r.current)
-	for _, read := range r.ahead {
-		transfers.Put((<-read).content)
-	}
-	if r.file != nil {
+	if r.in != nil {
+		r.in.Stop()
 		_ = r.file.Close() // it was only read
 	}
 	return r.sum, r.err

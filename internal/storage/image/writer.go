@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
+	"github.com/waypoint-cache/waypoint/internal/storage/direct"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
@@ -26,8 +27,8 @@ func (d *Dir) Create(name uint64) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	passCacheBy(f)
-	w := &Writer{dir: d, file: f, name: name, filling: append(transfers.Get()[:0], head(format)...), spare: transfers.Get(), written: make(chan error, 1)}
+	direct.PassCacheBy(f)
+	w := &Writer{dir: d, file: f, name: name, filling: append(direct.NewTransfer()[:0], head(format)...), spare: direct.NewTransfer(), written: make(chan error, 1)}
 	w.written <- nil
 	return w, nil
 }
@@ -48,9 +49,9 @@ func (w *Writer) Append(content []byte) error {
 
 func (w *Writer) add(data []byte) error {
 	for len(data) > 0 {
-		n := min(len(data), transferBytes-len(w.filling))
+		n := min(len(data), direct.TransferBytes-len(w.filling))
 		w.filling, data = append(w.filling, data[:n]...), data[n:]
-		if len(w.filling) == transferBytes {
+		if len(w.filling) == direct.TransferBytes {
 			if err := w.transfer(); err != nil {
 				return err
 			}
@@ -95,7 +96,7 @@ func (w *Writer) Abandon() error {
 }
 
 func (w *Writer) close() error {
-	transfers.Put(w.filling)
-	transfers.Put(w.spare)
+	direct.Recycle(w.filling)
+	direct.Recycle(w.spare)
 	return w.file.Close()
 }

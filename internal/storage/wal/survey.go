@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/direct"
 )
 
 // survey is what reading a directory finds. Making one changes nothing.
@@ -27,6 +30,9 @@ type survey struct {
 	// reading is the segment of the latest batch, or the one that it will be rescued to. Before is its position.
 	reading uint64
 	before  position
+
+	// uncached is the Replayer's.
+	uncached bool
 
 	ending ending
 	why    string // for an ending other than intact
@@ -129,7 +135,13 @@ func (s *survey) replaySegment(number uint64, replay func([]byte) error) (err er
 	if err != nil {
 		return err
 	}
-	name, r := segmentName(number), newSegmentReader(f, info.Size())
+	var in io.Reader = f
+	if s.uncached {
+		ahead := direct.NewReader(f)
+		defer ahead.Stop()
+		in = ahead
+	}
+	name, r := segmentName(number), newSegmentReader(in, info.Size())
 	h, end, err := r.header()
 	switch {
 	case err != nil:

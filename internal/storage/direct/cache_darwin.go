@@ -1,0 +1,10 @@
+package direct
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// PassCacheBy is only advice, which some file systems refuse.
+func PassCacheBy(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_NOCACHE, 1) }
