@@ -3,6 +3,7 @@ package faults
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,11 +48,17 @@ func TestRebuildsThatAreInterruptedLeaveWholeImages(t *testing.T) {
 		r.ready(copier.Name, source.Name)
 	}
 	r.dev.Kill()
-	lost := r.images(nodes[2])[0]
-	r.must(os.Truncate(lost, 1000))
+	damaged := r.images(nodes[2])
+	damaged = damaged[:len(damaged)/2]
+	for _, file := range damaged {
+		r.must(os.Truncate(file, 20))
+	}
 	r.startAgain()
-	if said := r.log(nodes[2].Name); !strings.Contains(said, filepath.Base(lost)) {
-		t.Errorf("no warning names the damaged image:\n%s", said)
+	// The start has deleted any that a broken copy left, and that the journal does not name.
+	damaged = slices.DeleteFunc(damaged, func(file string) bool { return !slices.Contains(r.images(nodes[2]), file) })
+	said := r.log(nodes[2].Name)
+	if len(damaged) == 0 || slices.ContainsFunc(damaged, func(file string) bool { return !strings.Contains(said, filepath.Base(file)) }) {
+		t.Errorf("no warning names each of the damaged images %v:\n%s", damaged, said)
 	}
 	r.shows(nodes, keys, value)
 	l.finish()

@@ -77,6 +77,7 @@ func (m *machine) writeImagesIfDue() {
 				m.node.ImageWritten(write, sum)
 			}
 			m.leave()
+			m.atStepOfImage("written")
 		})
 	})
 }
@@ -132,6 +133,7 @@ func (m *machine) loadImages(loaders []*node.Loader) {
 				if m.leave(); waits {
 					w.after(ms, step)
 				} else if more {
+					m.atStepOfImage("loaded")
 					w.after(w.between(0, takes/stamp.Time(blocks)), step)
 				}
 			})

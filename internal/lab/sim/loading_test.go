@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -121,4 +122,23 @@ func TestImagesThatProveDamagedResumeNoGroup(t *testing.T) {
 		w.awaitReady()
 		w.expectImagedKeys(m)
 	})
+}
+
+func TestImagesInSchedulesThatStrikeThem(t *testing.T) {
+	counts := map[string]int64{}
+	for _, opts := range []Options{{Images: true}, {Images: true, Decisions: true}, {Images: true, Scopes: true}} {
+		for result := range Many(1, 60, runtime.GOMAXPROCS(0), opts) {
+			if result.Err != nil {
+				t.Fatalf("seed %d: %v\nreplay: %s", result.Seed, result.Err, result.Replay())
+			}
+			for what, n := range result.Counts {
+				counts[what] += n
+			}
+		}
+	}
+	for _, what := range []string{"written", "loaded", "copied"} {
+		if counts["faults as an image was "+what] == 0 {
+			t.Errorf("no fault came as an image was %s", what)
+		}
+	}
 }

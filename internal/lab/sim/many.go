@@ -53,5 +53,8 @@ func (r Result) Replay() string {
 	if r.Watches {
 		command += " -watches"
 	}
+	if r.Images {
+		command += " -images"
+	}
 	return command
 }

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // CopyCap is an operator's limit on the copies that a node takes for replicas that do not serve
 // yet, in bytes a second. Zero is none.
@@ -70,4 +73,14 @@ func (n *Node) Copies() Copies {
 		c.Left = stamp.Time(float64(p.left) / float64(p.pace.rate) * float64(stamp.Second))
 	}
 	return c
+}
+
+// Sources returns the node that each copy under way comes from.
+func (n *Node) Sources() (nodes []topology.NodeID) {
+	for _, s := range n.replicas {
+		if s.Source() != 0 {
+			nodes = append(nodes, s.Source())
+		}
+	}
+	return nodes
 }

@@ -5,7 +5,8 @@
 //
 // The caller's duties, in order:
 //
-//  1. New, then Foresee and Replay for each batch in the journal, then Start.
+//  1. New, then Foresee and Replay for each batch in the journal, then BeginLoading and Start.
+//     Each Loader then loads its images, while other work goes on.
 //  2. Advance to the present before each run of Submit, Receive, LinkUp,
 //     LinkDown, SetMap and Tick. Call Tick once NextTick has come.
 //  3. If JournalDue, write what TakeJournal returns before a client sees the
@@ -31,7 +32,7 @@
 //	scopes                    scopes
 //	mixed prefixes            mixed
 //	time and load             tick, chores, workingset, pings, echo, spacing, copyrate, loadpace, repairshare, steps
-//	memory and disk           memory, limit, peak, reclaim, disk, journal, keep, resume, syncs
+//	memory and disk           memory, limit, peak, reclaim, disk, journal, images, loader, keep, resume, syncs
 //	recovery                  era, roll, witness, quorum, retired, judge
 //	reports                   status, lag, pingtimes, copyprogress
 //	timeouts and limits       tunables
