@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 type agency struct {
 	*testing.T
 	services []string   // their URLs
+	java     string     // the one of those that cannot use the cache while it streams
 	regions  [][]string // the addresses of each one's nodes
 
 	hops, refused, booked atomic.Int64
@@ -32,6 +34,10 @@ func TestABookingThroughEveryClientReadsNothingStaleUnderFaults(t *testing.T) {
 	cluster, a := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true}), &agency{T: t}
 	for _, start := range drivers {
 		a.services = append(a.services, start(t)+"/run")
+	}
+	if os.Getenv("TEST_MAVEN") != "" { // TestJavaPassesTheStoriesOfItsFeatures says if it is not
+		a.java = startJavaDriver(t) + "/run"
+		a.services = append(a.services, a.java)
 	}
 	for _, region := range []string{"us-east", "us-west"} {
 		a.regions = append(a.regions, []string{cluster.Node(region + "-1").Addr, cluster.Node(region + "-2").Addr, cluster.Node(region + "-3").Addr})
@@ -98,6 +104,9 @@ func (a *agency) hop(ctx context.Context, caller, callee, fare string, earlier [
 	}
 	get, reviewed := step{Op: "get", Key: fare}, strings.Repeat("399 ", len(earlier))
 	lower := anywhere(get, flush, step{Op: "set", Key: fare, Value: "399"}, flush)
+	if callee == a.java {
+		lower = anywhere(get, step{Op: "set", Key: fare, Value: "399"})
+	}
 	program := anywhere(step{Op: "set", Key: fare, Value: "480"}, step{Op: "call", URL: callee, Value: lower}, get)
 	want := strings.Fields(reviewed + "ok " + reviewed + "480 ok 399")
 

@@ -23,24 +23,8 @@ func TestEveryClientPassesEveryStory(t *testing.T) {
 	refusedIn := map[string]int{}
 	for _, name := range slices.Sorted(maps.Keys(drivers)) {
 		t.Run(name, func(t *testing.T) {
-			driver := drivers[name](t)
-			east, west := cluster.Node("us-east-2").Addr, cluster.Node("us-west-2").Addr
-			hidden := new(atomic.Int64)
-			steady := func(server string) []string {
-				return (&stage{T: t}).listen(&relay{server: server, steady: true, hidden: hidden, meddle: passOn})
-			}
-			steadyEast, steadyWest := steady(east), steady(west)
-			for _, story := range stories {
-				t.Run(story.name, func(t *testing.T) {
-					story.tell(&stage{
-						T: t, cluster: cluster, second: second, driver: driver, token: "new",
-						east: []string{east}, west: []string{west}, steadyEast: steadyEast, steadyWest: steadyWest, hidden: hidden,
-					})
-					if n := hidden.Swap(0); n > 0 {
-						t.Logf("steady relays hid %d refusals", n)
-						refusedIn[story.name]++
-					}
-				})
+			for _, story := range tellAll(t, cluster, second, drivers[name](t), nil) {
+				refusedIn[story]++
 			}
 		})
 	}
@@ -50,6 +34,32 @@ func TestEveryClientPassesEveryStory(t *testing.T) {
 			t.Errorf("a sound server gave every client TRYAGAIN in %q", story)
 		}
 	}
+}
+
+// tellAll tells a driver every story but those left out, and returns the names of those in which steady relays hid refusals.
+func tellAll(t *testing.T, cluster, second *devtest.Cluster, driver string, leftOut []string) (refused []string) {
+	east, west := cluster.Node("us-east-2").Addr, cluster.Node("us-west-2").Addr
+	hidden := new(atomic.Int64)
+	steady := func(server string) []string {
+		return (&stage{T: t}).listen(&relay{server: server, steady: true, hidden: hidden, meddle: passOn})
+	}
+	steadyEast, steadyWest := steady(east), steady(west)
+	for _, story := range stories {
+		if slices.Contains(leftOut, story.name) {
+			continue
+		}
+		t.Run(story.name, func(t *testing.T) {
+			story.tell(&stage{
+				T: t, cluster: cluster, second: second, driver: driver, token: "new",
+				east: []string{east}, west: []string{west}, steadyEast: steadyEast, steadyWest: steadyWest, hidden: hidden,
+			})
+			if n := hidden.Swap(0); n > 0 {
+				t.Logf("steady relays hid %d refusals", n)
+				refused = append(refused, story.name)
+			}
+		})
+	}
+	return refused
 }
 
 // stage is one story's task, which calls one driver. The regions are 32 ms apart,

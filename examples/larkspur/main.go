@@ -1,4 +1,4 @@
-// Larkspur books flights through six small services, on different
+// Larkspur books flights through seven small services, on different
 // servers of a three-region Waypoint cluster. A booking begins in a browser, and ends in
 // a queue's worker, which gets each message twice. It runs the bookings twice: with the
 // token dropped at the queue, and with it carried all the way. Then buyers in every
@@ -8,8 +8,8 @@
 //
 //	go run ./examples/larkspur
 //
-// The seat service also needs Python 3.11, as python3 or in $PYTHON.
-// services.go, lastseat.go, payment/payment.mjs and seats/seats.py are the parts to copy from.
+// The seat service also needs Python 3.11, as python3 or in $PYTHON, and the loyalty service a JDK 17.
+// services.go, lastseat.go, payment/payment.mjs, seats/seats.py and miles/Miles.java are the parts to copy from.
 package main
 
 import (
@@ -48,6 +48,9 @@ func run(ctx context.Context, out io.Writer) error {
 	}
 	if stage.seatsURL == "" {
 		fmt.Fprintln(out, "Leaving out the seat service, which needs Python 3.11.")
+	}
+	if stage.milesURL == "" {
+		fmt.Fprintln(out, "Leaving out the loyalty service, which needs a JDK 17.")
 	}
 	fmt.Fprintf(out, "Each booking cuts a $%s fare to $%s in us-east, and is charged in us-west.\nIt begins in a browser, and its message to billing is delivered twice.\n", listFare, saleFare)
 	for _, carry := range []bool{false, true} {

@@ -13,8 +13,10 @@ func TestEveryChargeIsRightWithTheToken(t *testing.T) {
 	t.Setenv("PYTHON", os.Getenv("TEST_PYTHON"))
 	var out strings.Builder
 	err := run(t.Context(), &out)
-	if os.Getenv("TEST_PYTHON") != "" && strings.Contains(out.String(), "Leaving out") {
-		t.Errorf("the Python service did not run:\n%s", &out)
+	for variable, service := range map[string]string{"TEST_PYTHON": "seat", "TEST_MAVEN": "loyalty"} {
+		if os.Getenv(variable) != "" && strings.Contains(out.String(), "Leaving out the "+service) {
+			t.Errorf("the %s service did not run:\n%s", service, &out)
+		}
 	}
 	for _, want := range []string{
 		"were wrong with the token off", "on-5: quoted $399, charged $399", "0 of 5 charges were wrong with the token on",

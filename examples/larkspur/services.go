@@ -23,10 +23,11 @@ const listFare, saleFare = "480", "399"
 //	               | \----HTTP--> seats (Python)         ^
 //	               | queue                               | booking record
 //	us-west:  billing ----HTTP--> payment (Node.js)      |
-//	               +-------------------------------------+
+//	               |-------------------------------------+
+//	eu-west:       +-------HTTP--> miles (Java)
 type larkspur struct {
 	storefrontCache, checkoutCache, pricingCache, billingCache, receiptsCache *client.Client
-	storefrontURL, pricingURL, seatsURL, paymentURL, receiptsURL              string
+	storefrontURL, pricingURL, seatsURL, paymentURL, milesURL, receiptsURL    string
 
 	// carry is whether billing continues the session of each message.
 	carry bool
@@ -124,7 +125,7 @@ func (l *larkspur) billing(ctx context.Context, m message) error {
 	// The database says whether an earlier delivery has charged the customer.
 	if row, charged := l.records.Load(m.Booking); charged {
 		err = session.Merge(row.(record).Token)
-	} else if _, err = call(ctx, services, http.MethodPost, l.paymentURL+"/charge/"+m.Booking); err == nil {
+	} else if err = l.charge(ctx, m.Booking); err == nil {
 		err = l.setStatus(ctx, m, 1, "paid")
 	}
 	if err != nil {
@@ -132,6 +133,15 @@ func (l *larkspur) billing(ctx context.Context, m message) error {
 	}
 	l.records.Store(m.Booking, record{Token: session.Export()})
 	return nil
+}
+
+// charge has the fare paid, and miles awarded for it in another region.
+func (l *larkspur) charge(ctx context.Context, id string) error {
+	_, err := call(ctx, services, http.MethodPost, l.paymentURL+"/charge/"+id)
+	if err == nil && l.milesURL != "" {
+		_, err = call(ctx, services, http.MethodPost, l.milesURL+"/award/"+id)
+	}
+	return err
 }
 
 // setStatus writes with the message's ID, so a redelivery cannot turn "paid" back into "charging".
@@ -155,12 +165,15 @@ func (l *larkspur) receipts() http.Handler {
 		if err != nil {
 			return nil, err
 		}
-		values, err := l.receiptsCache.MGet(client.WithSession(ctx, session), "status:"+id, "charge:"+id)
+		values, err := l.receiptsCache.MGet(client.WithSession(ctx, session), "status:"+id, "charge:"+id, "miles:"+id)
 		if err != nil {
 			return nil, err
 		}
 		if string(values[0]) != "paid" {
 			return nil, fmt.Errorf("booking %q is not paid", id)
+		}
+		if l.milesURL != "" && string(values[2]) != string(values[1]) {
+			return nil, fmt.Errorf("booking %q has %q miles for a charge of $%s", id, values[2], values[1])
 		}
 		return values[1], nil
 	}), receipt)

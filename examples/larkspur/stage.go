@@ -24,14 +24,15 @@ import (
 
 var regions = []string{"us-east", "us-west", "eu-west"}
 
-// stage is what the services run on: the cluster, its clients, and the Node.js and
-// Python processes. In a real system, deployment provides all this.
+// stage is what the services run on: the cluster, its clients, and the Node.js,
+// Python and Java processes. In a real system, deployment provides all this.
 type stage struct {
 	caches     []*client.Client // of the three servers in the east, and one in each other region
 	regional   []*client.Client // one for each of regions
 	west       []string         // the addresses of its three servers
 	paymentURL string
 	seatsURL   string        // empty without Python
+	milesURL   string        // empty without Java
 	oneWay     time.Duration // from east to west
 	cleanups   []func()
 }
@@ -86,6 +87,9 @@ func (s *stage) open(ctx context.Context) error {
 	if s.paymentURL, err = s.start(exec.CommandContext(ctx, "node", filepath.Join(here, "payment", "payment.mjs"), s.west[1])); err != nil {
 		return err
 	}
+	if err := s.startMiles(ctx, root, dir, cluster.Addrs("eu-west")[1]); err != nil {
+		return err
+	}
 	python := cmp.Or(os.Getenv("PYTHON"), "python3")
 	if exec.CommandContext(ctx, python, "-c", "import wsgiref.types").Run() != nil {
 		return nil //nolint:nilerr // the example can do without its seat service
@@ -93,6 +97,19 @@ func (s *stage) open(ctx context.Context) error {
 	seats := exec.CommandContext(ctx, python, "-B", filepath.Join(here, "seats", "seats.py"), cluster.Addrs("us-east")[2])
 	seats.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(root, "clients", "python", "src"))
 	s.seatsURL, err = s.start(seats)
+	return err
+}
+
+// startMiles compiles the Java service, with as much of the client as it uses, and runs it.
+func (s *stage) startMiles(ctx context.Context, root, dir, addr string) (err error) {
+	if exec.CommandContext(ctx, "javac", "--release", "17", "--version").Run() != nil {
+		return nil //nolint:nilerr // the example can do without its loyalty service
+	}
+	classes := filepath.Join(dir, "classes")
+	_, err = output(ctx, root, "javac", "-d", classes, "-sourcepath", "clients/java/src/main/java", "examples/larkspur/miles/Miles.java")
+	if err == nil {
+		s.milesURL, err = s.start(exec.CommandContext(ctx, "java", "-cp", classes, "Miles", addr))
+	}
 	return err
 }
 
@@ -140,7 +157,7 @@ func (s *stage) deploy(ctx context.Context, carry bool) *larkspur {
 	l := &larkspur{
 		storefrontCache: s.caches[0], checkoutCache: s.caches[1], pricingCache: s.caches[1],
 		receiptsCache: s.caches[2], billingCache: s.caches[3],
-		paymentURL: s.paymentURL, seatsURL: s.seatsURL, carry: carry, billed: make(chan error, 1),
+		paymentURL: s.paymentURL, seatsURL: s.seatsURL, milesURL: s.milesURL, carry: carry, billed: make(chan error, 1),
 	}
 	// A message crosses the same distance as the cache's own replication. It is delivered
 	// twice, as when its acknowledgement is lost.
