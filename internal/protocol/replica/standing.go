@@ -27,6 +27,14 @@ func (s *reads) ReadBy(st *readrule.Standing, req *wire.Request, rd *readrule.Re
 	return readrule.Read(&s.env.View, st, s.store, req, rd)
 }
 
+// Brief is Standing for a readrule.Glance.
+func (s *Replica) Brief(b *readrule.Brief) {
+	r := s.reads
+	b.Calm = r.neighbours.Serving() && !r.crossings.Any() && r.spilled.Empty() && !r.gap.Open() && r.exposure.unvetted == wire.Positions{}
+	b.Home, b.Regions, b.Store, b.Watermark, b.HidesBelow = r.home, r.regions, r.store, &r.watermark, r.gate.LastLoss()
+	r.gate.Brief(&b.Clearance)
+}
+
 // Standing also sets the parts of st that the replica's own reads know better.
 func (s *reads) Standing(st *readrule.Standing) {
 	s.setStanding(st)

@@ -79,7 +79,7 @@ func (a *Answerer) Full() bool { return len(a.bytes) >= fullBytes }
 
 // Answer answers the frames that have been taken.
 func (a *Answerer) Answer() {
-	a.begin(a.node)
+	a.begin(a.summary.Env, a.node)
 	start := 0
 	for i := range a.frames {
 		f := &a.frames[i]

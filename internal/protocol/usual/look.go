@@ -1,18 +1,23 @@
 package usual
 
 import (
+	"fmt"
+	"reflect"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/nodeview"
 	"github.com/waypoint-cache/waypoint/internal/protocol/readrule"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // Replica is one of the node's own. These methods change nothing in it.
 type Replica interface {
-	// ExpectRead adds a key, by its hash, to those that are about to be read.
-	ExpectRead(reads *mvcc.Reads, hash uint64)
 	// Standing is the replica's summary: it says which tokens and keys need no special care there.
 	Standing(st *readrule.Standing)
+	Brief(b *readrule.Brief)
 	// ReadBy answers by readrule.Read, or returns nil.
 	ReadBy(st *readrule.Standing, req *wire.Request, rd *readrule.Reading) *wire.Reply
 }
@@ -28,28 +33,33 @@ type Spot struct {
 	Shard keyspace.Shard
 }
 
-// looker is one goroutine's room for a run of looks, during which no store is cleared.
+// looker is one goroutine's room for a run of looks, during which the node does not change.
 type looker struct {
+	env      *nodeview.View
 	replicas Replicas
-	expected mvcc.Reads
-	reading  readrule.Reading
 	// met has the replicas that the run has looked at, and placeOf is one more than each shard's place there.
-	met     []*standing
-	placeOf []uint16
+	met      []*standing
+	placeOf  []uint16
+	expected mvcc.Reads
+	glimpse  readrule.Glimpse
+	reading  readrule.Reading
 }
 
 type standing struct {
-	shard   keyspace.Shard
+	shard keyspace.Shard
+	// whole says that full has been taken, which few looks need.
+	whole   bool
 	replica Replica
-	readrule.Standing
+	brief   readrule.Brief
+	full    readrule.Standing
 }
 
 // begin begins a run.
-func (l *looker) begin(replicas Replicas) {
+func (l *looker) begin(env *nodeview.View, replicas Replicas) {
 	for _, st := range l.met {
-		l.placeOf[st.shard], st.replica = 0, nil
+		l.placeOf[st.shard], st.replica, st.brief.Store, st.brief.Watermark = 0, nil, nil, nil
 	}
-	l.replicas, l.met = replicas, l.met[:0]
+	l.env, l.replicas, l.met = env, replicas, l.met[:0]
 }
 
 // warm says that some keys are about to be read, so that their waits for memory can overlap.
@@ -58,8 +68,8 @@ func (l *looker) warm(spots []Spot) {
 		return
 	}
 	for _, spot := range spots {
-		if r := l.replicas.Replica(spot.Shard); r != nil {
-			r.ExpectRead(&l.expected, spot.Hash)
+		if st := l.standingOf(spot.Shard); st != nil {
+			l.expected.Add(st.brief.Store, spot.Hash)
 		}
 	}
 	l.expected.Warm()
@@ -67,19 +77,51 @@ func (l *looker) warm(spots []Spot) {
 
 // look answers a request for one key, or returns nil if only its replica can. The reply is good until the next call.
 func (l *looker) look(shard keyspace.Shard, req *wire.Request) *wire.Reply {
-	if int(shard) >= len(l.placeOf) || l.placeOf[shard] == 0 {
-		if !l.meet(shard) {
-			return nil
-		}
+	st := l.standingOf(shard)
+	if st == nil {
+		return nil
 	}
-	st := l.met[l.placeOf[shard]-1]
-	return st.replica.ReadBy(&st.Standing, req, &l.reading)
+	m := readrule.Glance(l.env, &st.brief, req, &l.glimpse)
+	if m == nil {
+		return l.lookClosely(st, req)
+	}
+	if invariants.Enabled {
+		checkGlance(req, m, l.lookClosely(st, req))
+	}
+	return m
 }
 
-func (l *looker) meet(shard keyspace.Shard) bool {
+func (l *looker) lookClosely(st *standing, req *wire.Request) *wire.Reply {
+	if !st.whole {
+		st.replica.Standing(&st.full)
+		st.whole = true
+	}
+	return st.replica.ReadBy(&st.full, req, &l.reading)
+}
+
+// checkGlance holds its reply to that of the whole rule.
+func checkGlance(req *wire.Request, got, want *wire.Reply) {
+	glance := *got
+	if req.Verb != wire.Snapshot {
+		glance.Until = stamp.Vector{}
+	}
+	if !reflect.DeepEqual(&glance, want) {
+		panic(fmt.Sprintf("a glance at %q gave %+v, and the rule %+v", req.Keys[0], got, want))
+	}
+}
+
+// standingOf returns nil if the node has no replica of the shard.
+func (l *looker) standingOf(shard keyspace.Shard) *standing {
+	if int(shard) < len(l.placeOf) && l.placeOf[shard] != 0 {
+		return l.met[l.placeOf[shard]-1]
+	}
+	return l.meet(shard)
+}
+
+func (l *looker) meet(shard keyspace.Shard) *standing {
 	r, at := l.replicas.Replica(shard), len(l.met)
 	if r == nil {
-		return false
+		return nil
 	}
 	if at == cap(l.met) {
 		l.met = append(l.met, nil)
@@ -91,7 +133,7 @@ func (l *looker) meet(shard keyspace.Shard) bool {
 		l.placeOf = append(l.placeOf, make([]uint16, more)...)
 	}
 	st := l.met[at]
-	st.shard, st.replica, l.placeOf[shard] = shard, r, uint16(at+1)
-	r.Standing(&st.Standing)
-	return true
+	st.shard, st.whole, st.replica, l.placeOf[shard] = shard, false, r, uint16(at+1)
+	r.Brief(&st.brief)
+	return st
 }

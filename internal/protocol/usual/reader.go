@@ -43,11 +43,14 @@ const keptBytes = 64 << 10
 // Begin begins a run of reads. The node must not change until that ends, with End.
 func (r *Reader) Begin(summary *Summary, replicas Replicas, packer *pack.Packer) {
 	r.summary, r.packer = summary, packer
-	r.begin(replicas)
+	r.begin(summary.Env, replicas)
 }
 
 // End lets go of the node.
-func (r *Reader) End() { r.Begin(nil, nil, nil) }
+func (r *Reader) End() {
+	r.summary, r.packer = nil, nil
+	r.begin(nil, nil)
+}
 
 // Warm says that some keys are about to be read, so that their waits for memory can overlap.
 func (r *Reader) Warm(spots []Spot) { r.warm(spots) }
