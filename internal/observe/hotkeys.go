@@ -15,6 +15,7 @@ const (
 	// Fewer than leastSamples in a window may be chance.
 	leastSamples  = 8
 	shownKeyBytes = 80
+	batchBytes    = 1 << 10
 )
 
 // hotKeys finds the most frequent of the sampled keys in bounded memory, by the
@@ -24,12 +25,31 @@ type hotKeys struct {
 	began  time.Time
 	counts map[string]int
 	last   []survey.HotKey // of the window before this one
+	// samples has those that are yet to be counted, end to end. The counters are seldom in the cache.
+	samples []byte
+	ends    []int
 }
 
 func (h *hotKeys) add(key []byte, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.turn(now)
+	h.samples = append(h.samples, key...)
+	if h.ends = append(h.ends, len(h.samples)); len(h.samples) >= batchBytes || len(h.ends) >= batchBytes {
+		h.countSamples()
+	}
+}
+
+func (h *hotKeys) countSamples() {
+	start := 0
+	for _, end := range h.ends {
+		h.count(h.samples[start:end])
+		start = end
+	}
+	h.samples, h.ends = h.samples[:0], h.ends[:0]
+}
+
+func (h *hotKeys) count(key []byte) {
 	if h.counts[string(key)] > 0 || len(h.counts) < hotCounters {
 		h.counts[string(key)]++
 		return
@@ -48,6 +68,7 @@ func (h *hotKeys) turn(now time.Time) {
 	if age < hotWindow {
 		return
 	}
+	h.countSamples()
 	rates := map[string]float64{}
 	for key, count := range h.counts {
 		if len(key) > shownKeyBytes {

@@ -47,7 +47,8 @@ func (cmd *command) writesPlainly() bool {
 
 // lacksID reports whether r is a write that would be another if it were sent again.
 func (r *request) lacksID() bool {
-	return slices.Contains([]gateway.Kind{gateway.Set, gateway.Del, gateway.Atomic, gateway.Expire, gateway.Decide}, r.Kind) && r.ID == stamp.Version{}
+	const writes uint32 = 1<<gateway.Set | 1<<gateway.Del | 1<<gateway.Atomic | 1<<gateway.Expire | 1<<gateway.Decide
+	return writes>>r.Kind&1 != 0 && r.ID == stamp.Version{}
 }
 
 // mayStand reports whether r, which has ended, is such a write and may take effect.

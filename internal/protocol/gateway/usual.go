@@ -146,7 +146,12 @@ func (o *entryOwner) ExpandReply(m *wire.Reply) bool { return (*Gateway)(o).Expa
 
 func (*entryOwner) Expect(c *usual.Call) {
 	op := c.Op.(*Op)
-	prefetch.Head(op, &op.onlyResult)
+	prefetch.Head(&op.Results, &op.onlyResult)
+}
+
+func (*entryOwner) ExpectEnd(c *usual.Call) {
+	op := c.Op.(*Op)
+	prefetch.Head(op, &op.Results)
 }
 
 func (*entryOwner) ExpectValue(c *usual.Call, key, bytes int) {

@@ -18,7 +18,7 @@ func TestNothingOfAUsualOpOutlivesReset(t *testing.T) {
 			break
 		}
 		switch {
-		case field.Name == "Kind" || field.Name == "Plain" || field.Name == "Done":
+		case field.Name == "Kind" || field.Name == "Plain" || field.Name == "Done" || field.Name == "Owner":
 		case value.CanInt():
 			value.SetInt(1)
 		case value.CanUint():

@@ -21,14 +21,12 @@ type answers struct {
 
 // Gather keeps a copy of a frame of answers for TakeAnswers. It reports whether its items are whole.
 func (e *Entry) Gather(from *Lane, frame []byte) bool {
-	prefetch.Head(from, &from.itemsAt)
-	prefetch.Value(&from.firsts)
 	f := answers{from: from}
 	items, ok := f.parse(frame)
 	for rest := items; ok && len(rest) > 0; {
-		var id uint32
-		if id, _, rest, ok = skimAnswer(rest); ok {
-			if c, _ := e.callOf(f.requestID(id)); c != nil {
+		var a rawAnswer
+		if a, rest, ok = cutAnswer(rest); ok {
+			if c, _ := e.callOf(&f.header, a); c != nil {
 				prefetch.Head(c, &c.view)
 			}
 		}
@@ -44,12 +42,12 @@ func (e *Entry) Gather(from *Lane, frame []byte) bool {
 // Gathered returns about how many bytes of answers wait.
 func (e *Entry) Gathered() int { return len(e.gathered.bytes) }
 
-func (e *Entry) callOf(id uint64) (_ *Call, key int) {
-	number, key := CallOf(id)
-	return e.call(number), key
+func (e *Entry) callOf(h *header, a rawAnswer) (_ *Call, key int) {
+	item := uint64(h.high)<<lowBits | uint64(a.id())
+	return e.call(item >> keyBits), int(item % MaxKeys)
 }
 
-// TakeAnswers takes those that have been gathered. One that is malformed ends its frame.
+// TakeAnswers takes those that have been gathered. It drops any that is malformed.
 func (e *Entry) TakeAnswers() {
 	g, start := &e.gathered, 0
 	if len(g.frames) > 1 {
@@ -57,8 +55,9 @@ func (e *Entry) TakeAnswers() {
 	}
 	for i := range g.frames {
 		f := &g.frames[i]
-		for items, ok := g.bytes[start:f.end], true; ok && len(items) > 0; {
-			if items, ok = f.parseAnswer(items, &e.answer); ok {
+		for items := g.bytes[start:f.end]; len(items) > 0; {
+			var a rawAnswer
+			if a, items, _ = cutAnswer(items); f.parseAnswer(a, &e.answer) { // Gather has checked their sizes
 				e.Reply(f.from, &e.answer)
 			}
 		}
@@ -73,18 +72,23 @@ func (e *Entry) expectAnswers() {
 		call      *Call
 		key, size int
 	}
-	var room [4 * together]item
+	var room [2 * together]item
 	g, start, found := &e.gathered, 0, room[:0]
 	for i := range g.frames {
 		f := &g.frames[i]
 		for items := g.bytes[start:f.end]; len(items) > 0 && len(found) < len(room); {
-			id, size, rest, _ := skimAnswer(items) // Gather has checked them
-			if c, key := e.callOf(f.requestID(id)); c != nil && c.crowd == nil && c.Open&(1<<key) != 0 {
-				e.gateway.Expect(c)
+			var a rawAnswer
+			a, items, _ = cutAnswer(items)
+			if c, key := e.callOf(&f.header, a); c != nil && c.crowd == nil && c.Open&(1<<key) != 0 {
+				if c.expected == 0 {
+					e.gateway.Expect(c)
+				}
+				if c.expected |= 1 << key; c.expected == c.Open {
+					e.gateway.ExpectEnd(c)
+				}
 				prefetch.Value(&c.Places[key])
-				found = append(found, item{c, key, size})
+				found = append(found, item{c, key, len(a)})
 			}
-			items = rest
 		}
 		start = f.end
 	}

@@ -25,11 +25,15 @@ type Call struct {
 	// Open has a bit for each key that has no answer yet, and Held for one that its replica keeps waiting.
 	// Rides has one for each that a Crowd asks for.
 	Open, Held, Rides uint16
+	// expected has one for each whose answer has been gathered.
+	expected uint16
 	// crowd is the one whose Call this is, or nil.
 	crowd  *Crowd
 	number uint64
 	// Began is the monotonic time of Begin.
 	Began stamp.Time
+	// restart is the token's, which only the last answer need touch.
+	restart stamp.Time
 	// Past and Now are what the answers so far raise the token to.
 	Now  stamp.Time
 	Past stamp.Vector
@@ -59,7 +63,9 @@ type Gateway interface {
 	// ExpandReply leaves a reply with no packed values, or reports false.
 	ExpandReply(m *wire.Reply) bool
 	// Expect says that a call is about to get an answer, and then ExpectValue for which key, and how large.
+	// ExpectEnd says that those are its last.
 	Expect(c *Call)
+	ExpectEnd(c *Call)
 	ExpectValue(c *Call, key, bytes int)
 	// NoteTrip is told of a reply that ends an item, and when that was asked for.
 	NoteTrip(from *Lane, asked stamp.Time, m *wire.Reply)
@@ -122,7 +128,7 @@ func (e *Entry) enter(c *Call) {
 		}
 	}
 	c.number, c.Began, c.Open, c.Held, c.Rides = e.next, e.summary.Env.Mono, 1<<len(c.Keys)-1, 0, 0
-	c.Past, c.Now = stamp.Vector{}, 0
+	c.Past, c.Now, c.expected = stamp.Vector{}, 0, 0
 	*e.slot(e.next) = c
 	e.next++
 }
@@ -138,6 +144,7 @@ func (e *Entry) leave(c *Call) {
 func (e *Entry) Begin(c *Call) {
 	e.enter(c)
 	s, t := e.summary, c.Token
+	c.restart = t.Restart
 	a := ask{manner: c.Manner, visited: t.Visited, maxValue: c.MaxValue, view: &c.view, tokenCut: &t.Cut, loader: c.Loader}
 	if c.Manner&Snapshot != 0 {
 		foldKeys(t, c.Keys)
@@ -180,7 +187,7 @@ func (e *Entry) Reply(from *Lane, m *wire.Reply) {
 	case m.Outcome == wire.Held:
 		c.Held = 1 << key
 		e.spellOut(c)
-	case !simple(m) || m.Restart != c.Token.Restart || m.Values[0].Packed && !e.gateway.ExpandReply(m):
+	case !simple(m) || m.Restart != c.restart || m.Values[0].Packed && !e.gateway.ExpandReply(m):
 		e.spellOut(c)
 		e.gateway.Late(from, m)
 	default:
@@ -191,7 +198,7 @@ func (e *Entry) Reply(from *Lane, m *wire.Reply) {
 
 func (e *Entry) show(c *Call, key int, m *wire.Reply) {
 	c.Past.Merge(&m.Past)
-	c.Now, c.Open = max(c.Now, m.Now), c.Open&^(1<<key)
+	c.Now, c.Open, c.expected = max(c.Now, m.Now), c.Open&^(1<<key), 0
 	e.gateway.Show(c, key, m)
 	switch agree := c.Manner&Fresh == 0 || c.stillAgrees(m); {
 	case c.Open != 0:

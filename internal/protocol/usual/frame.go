@@ -46,10 +46,15 @@ type header struct {
 	terms
 }
 
-// A header is its base (8 bytes), its high bits (4), and then its restart and era as vectors of one time.
+// A header is its base (8 bytes) and its high bits (4). With recovered set among those, its restart (8) and era (8) follow.
+const recovered = 1 << highBits
+
 func (h *header) append(b []byte) []byte {
-	b = le.AppendUint32(le.AppendUint64(b, uint64(h.base)), h.high)
-	return h.appendTime(h.appendTime(b, h.restart), h.era)
+	b = le.AppendUint64(b, uint64(h.base))
+	if h.restart|h.era == 0 {
+		return le.AppendUint32(b, h.high)
+	}
+	return le.AppendUint64(le.AppendUint64(le.AppendUint32(b, h.high|recovered), uint64(h.restart)), uint64(h.era))
 }
 
 // parse returns the frame's items.
@@ -57,11 +62,14 @@ func (h *header) parse(b []byte) (items []byte, ok bool) {
 	if len(b) < 12 {
 		return nil, false
 	}
-	h.base, h.high = timeAt(b), le.Uint32(b[8:])
-	if b, ok = h.time(b[12:], &h.restart); ok {
-		b, ok = h.time(b, &h.era)
+	*h = header{base: timeAt(b), terms: terms{high: le.Uint32(b[8:])}}
+	if h.high&recovered == 0 {
+		return b[12:], sound(h.base)
+	} else if len(b) < 28 {
+		return nil, false
 	}
-	return b, ok && sound(h.base) && h.high < 1<<highBits
+	h.terms = terms{h.high &^ recovered, timeAt(b[12:]), timeAt(b[20:])}
+	return b[28:], sound(h.base) && sound(h.restart) && sound(h.era)
 }
 
 func (h *header) requestID(low uint32) uint64 {
@@ -79,11 +87,7 @@ const (
 	zeroTime = math.MinInt32
 )
 
-func (h *header) appendVector(b []byte, v *stamp.Vector) []byte { return h.appendTimes(b, v[:]) }
-
-func (h *header) appendTime(b []byte, t stamp.Time) []byte { return h.appendTimes(b, []stamp.Time{t}) }
-
-func (h *header) appendTimes(b []byte, v []stamp.Time) []byte {
+func (h *header) appendVector(b []byte, v *stamp.Vector) []byte {
 	n := len(v)
 	for n > 0 && v[n-1] == 0 {
 		n--
@@ -112,42 +116,32 @@ func appendWide(b []byte, times []stamp.Time) []byte {
 
 // vector reads one, and returns what follows it.
 func (h *header) vector(b []byte, v *stamp.Vector) (rest []byte, ok bool) {
-	*v = stamp.Vector{}
-	return h.times(b, v[:])
-}
-
-func (h *header) time(b []byte, t *stamp.Time) (rest []byte, ok bool) {
-	var one [1]stamp.Time
-	rest, ok = h.times(b, one[:])
-	*t = one[0]
-	return rest, ok
-}
-
-// vectorBytes returns the size of the vector that begins with this byte.
-func vectorBytes(first byte) int { return 1 + int(first&^wide)*4<<(first>>7) }
-
-// times reads a vector into v, which is all zero.
-func (h *header) times(b []byte, v []stamp.Time) (rest []byte, ok bool) {
-	if len(b) == 0 {
+	if *v = (stamp.Vector{}); len(b) == 0 {
 		return nil, false
 	}
-	n, width := int(b[0]&^wide), 4
-	if b[0]&wide != 0 {
-		width = 8
-	}
+	n, width := int(b[0]&^wide), 4<<(b[0]>>7)
 	if b = b[1:]; n > len(v) || len(b) < n*width {
 		return nil, false
 	}
-	ok = true
+	var odd stamp.Time
 	for r := range v[:n] {
 		if width == 8 {
 			v[r] = timeAt(b[8*r:])
 		} else if d := int32(le.Uint32(b[4*r:])); d != zeroTime {
 			v[r] = h.base + stamp.Time(d)
 		}
-		ok = ok && sound(v[r])
+		odd |= v[r] | (stamp.Never - v[r])
 	}
-	return b[n*width:], ok
+	return b[n*width:], odd >= 0
+}
+
+// cutTime reads a time of 8 bytes.
+func cutTime(b []byte, t *stamp.Time) (rest []byte, ok bool) {
+	if len(b) < 8 {
+		return nil, false
+	}
+	*t = timeAt(b)
+	return b[8:], sound(*t)
 }
 
 // Manner says how a Call reads its keys.
@@ -183,7 +177,7 @@ func (m Manner) Verb() wire.Verb {
 
 // An ask is its head, the rest of its request, and its key. The head is the ID (4 bytes), the
 // shard (2), the sizes of the rest (1) and of the key (1), MaxValue (3), Visited (1) and the
-// Manner (1). The rest is Now, the cut, and then as the Manner says a token's cut, an Own and a Loader.
+// Manner (1). The rest is Now (8), the cut, and then as the Manner says a token's cut, an Own and a Loader.
 const askHeadBytes = 13
 
 // ask is what one is made from.
@@ -206,7 +200,7 @@ func (h *header) appendAsk(b []byte, a *ask, key []byte) []byte {
 	}
 	b = le.AppendUint64(b, uint64(a.id)|uint64(a.shard)<<32|uint64(len(key))<<56)
 	b = append(le.AppendUint32(b, uint32(min(a.maxValue, keyspace.MaxValueBytes))|uint32(a.visited)<<24), byte(manner))
-	b = h.appendVector(h.appendTime(b, a.view.now), &a.view.cut)
+	b = h.appendVector(le.AppendUint64(b, uint64(a.view.now)), &a.view.cut)
 	if manner&(Snapshot|shared) != 0 {
 		b = h.appendVector(b, a.tokenCut)
 	}
@@ -252,7 +246,7 @@ func (h *header) parseAsk(a rawAsk, req *request) bool {
 	req.Era, req.Restart, req.key[0], req.Keys = h.era, h.restart, a.key(), req.key[:]
 	read.MaxValue, read.Own, read.Load, read.Guessed = int(le.Uint32(a[8:])%(1<<24)), wire.Own{}, nil, 0
 	read.ReadsThrough, read.OnlyRows, read.ExactAfter = manner&ReadsThrough != 0, manner&OnlyRows != 0, stamp.Never
-	b, ok := h.time(a[askHeadBytes:askHeadBytes+int(a[6])], &req.Now)
+	b, ok := cutTime(a[askHeadBytes:askHeadBytes+int(a[6])], &req.Now)
 	if ok {
 		b, ok = h.vector(b, &req.Cut)
 	}
@@ -273,11 +267,11 @@ func (h *header) parseAsk(a rawAsk, req *request) bool {
 	return ok && len(b) == 0 && read.MaxValue <= keyspace.MaxValueBytes
 }
 
-// An answer is its ID (4 bytes), the value's size (2), its facts (1) and type (1), three vectors, and the
-// value. Those have the past, Now and the expiry.
+// An answer is its ID (4 bytes), the size of all that follows its head (2), its facts (1) and type (1). Then
+// come the past, as a vector, Now and the expiry if its facts say so (8 each), and the value.
 const answerHeadBytes = 8
 
-// The facts are as in a wire.Value.
+// The first facts are as in a wire.Value.
 const (
 	found = 1 << iota
 	packed
@@ -286,6 +280,8 @@ const (
 	hint
 	// held is no answer. It says that the replica has taken the item as a request.
 	held
+	hasNow
+	expires
 )
 
 func fact(is bool, bit byte) byte {
@@ -307,65 +303,65 @@ func simple(m *wire.Reply) bool {
 
 // appendAnswer leaves out the times that the asker's token has already, whose cut is known.
 func (h *header) appendAnswer(b []byte, m *wire.Reply, known *stamp.Vector) []byte {
-	v := &m.Values[0]
+	v, start := &m.Values[0], len(b)
 	facts := fact(v.Found, found) | fact(v.Packed, packed) | fact(v.Written, written) | fact(v.Sought, sought) | fact(v.Hint, hint)
-	b = le.AppendUint64(b, uint64(uint32(m.ID))|uint64(len(v.Bytes))<<32|uint64(facts)<<48|uint64(v.Type)<<56)
-	if known.Covers(&m.Past) {
+	if b = le.AppendUint64(b, uint64(uint32(m.ID))|uint64(v.Type)<<56); known.Covers(&m.Past) {
 		b = append(b, 0)
 	} else {
 		b = h.appendVector(b, &m.Past)
 	}
-	now := m.Now
-	if now <= max(known.Max(), m.Past.Max()) {
-		now = 0
+	if m.Now > known.Max() && m.Now > m.Past.Max() {
+		b, facts = le.AppendUint64(b, uint64(m.Now)), facts|hasNow
 	}
-	return append(h.appendTime(h.appendTime(b, now), v.Expires), v.Bytes...)
+	if v.Expires != 0 {
+		b, facts = le.AppendUint64(b, uint64(v.Expires)), facts|expires
+	}
+	b = append(b, v.Bytes...)
+	le.PutUint16(b[start+4:], uint16(len(b)-start-answerHeadBytes))
+	b[start+6] = facts
+	return b
 }
 
 func appendHeld(b []byte, id uint64) []byte {
-	return append(le.AppendUint64(b, uint64(uint32(id))|held<<48), 0, 0, 0)
+	return append(le.AppendUint64(b, uint64(uint32(id))|1<<32|held<<48), 0)
 }
 
-// skimAnswer returns the ID and the value's size of the first of some answers.
-func skimAnswer(items []byte) (id uint32, size int, rest []byte, ok bool) {
-	end := answerHeadBytes
-	for range 3 {
-		if end >= len(items) {
-			return 0, 0, nil, false
-		}
-		end += vectorBytes(items[end])
+// rawAnswer is a whole one, as cutAnswer found it.
+type rawAnswer []byte
+
+func cutAnswer(items []byte) (_ rawAnswer, rest []byte, ok bool) {
+	if len(items) < answerHeadBytes {
+		return nil, nil, false
 	}
-	if size = int(le.Uint16(items[4:])); end+size > len(items) {
-		return 0, 0, nil, false
+	end := answerHeadBytes + int(le.Uint16(items[4:]))
+	if end > len(items) {
+		return nil, nil, false
 	}
-	return le.Uint32(items), size, items[end+size:], true
+	return items[:end:end], items[end:], true
 }
+
+func (a rawAnswer) id() uint32 { return le.Uint32(a) }
 
 // parseAnswer sets every field that an answer can have. The others of m and its one value must be zero.
-func (h *header) parseAnswer(items []byte, m *wire.Reply) (rest []byte, ok bool) {
-	if len(items) < answerHeadBytes {
-		return nil, false
-	}
-	size, facts, v := int(le.Uint16(items[4:])), items[6], &m.Values[0]
-	m.ID, m.Outcome, m.Restart = h.requestID(le.Uint32(items)), wire.OK, h.restart
+func (h *header) parseAnswer(a rawAnswer, m *wire.Reply) bool {
+	facts, v := a[6], &m.Values[0]
+	m.ID, m.Outcome, m.Restart, m.Now = h.requestID(a.id()), wire.OK, h.restart, 0
 	if facts&held != 0 {
 		m.Outcome = wire.Held
 	}
 	v.Found, v.Packed, v.Written, v.Sought, v.Hint = facts&found != 0, facts&packed != 0, facts&written != 0, facts&sought != 0, facts&hint != 0
-	if rest, ok = h.vector(items[answerHeadBytes:], &m.Past); ok {
-		rest, ok = h.time(rest, &m.Now)
+	b, ok := h.vector(a[answerHeadBytes:], &m.Past)
+	if ok && facts&hasNow != 0 {
+		b, ok = cutTime(b, &m.Now)
 	}
-	if ok {
-		rest, ok = h.time(rest, &v.Expires)
+	if v.Expires = 0; ok && facts&expires != 0 {
+		b, ok = cutTime(b, &v.Expires)
 	}
-	if v.Type = table.Type(items[7]); !ok || size > len(rest) || v.Type >= table.Types {
-		return nil, false
-	}
-	v.Bytes = rest[:size:size]
-	return rest[size:], true
+	v.Type, v.Bytes = table.Type(a[7]), b
+	return ok && v.Type < table.Types
 }
 
-// Spell yields the requests or replies that a frame stands for, up to any that is malformed. Each
+// Spell yields the requests or replies that a frame stands for, but for any that is malformed. Each
 // is good until the next. It is for traces.
 func Spell(m *wire.Usual, yield func(keyspace.Shard, wire.Message)) {
 	var h header
@@ -373,7 +369,8 @@ func Spell(m *wire.Usual, yield func(keyspace.Shard, wire.Message)) {
 	for items, ok := h.parse(m.Frame); ok && len(items) > 0; {
 		var raw rawAsk
 		if m.Answers {
-			if items, ok = h.parseAnswer(items, reply); ok {
+			var answer rawAnswer
+			if answer, items, ok = cutAnswer(items); ok && h.parseAnswer(answer, reply) {
 				yield(0, reply)
 			}
 		} else if raw, items, ok = cutAsk(items); ok && h.parseAsk(raw, req) {

@@ -32,7 +32,10 @@ type Lane struct {
 }
 
 // Prefetch says that the lane is about to get an item.
-func (l *Lane) Prefetch() { prefetch.Value(l) }
+func (l *Lane) Prefetch() {
+	const askBytes = 96
+	prefetch.Slice(l.frame[len(l.frame):min(len(l.frame)+askBytes, cap(l.frame))])
+}
 
 func (l *Lane) mayLeave() bool { return len(l.frame) > 0 && l.sent-l.answered < window }
 

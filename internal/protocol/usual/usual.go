@@ -11,7 +11,7 @@
 //  3. The Entry puts an item for each key in the frame of a [Lane], which leads to one of the key's
 //     replicas. Frames leave with the node's next flush, on the ordinary links.
 //  4. That node's [Answerer] takes all the frames that have come together, so that their waits for
-//     memory overlap. It answers each item by readrule.Read, with one readrule.Standing for each replica.
+//     memory overlap. It answers most items by a readrule.Glance, and the rest by readrule.Read.
 //  5. The Entry raises the token by the answers, and ends the Call with the last.
 //
 // A plain read must see all that the region has acknowledged. So its items always go to their

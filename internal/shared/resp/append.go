@@ -98,6 +98,8 @@ func appendHeader(dst []byte, kind Kind, n int64) []byte {
 		return append(dst, byte(kind), '0'+byte(n), '\r', '\n')
 	case uint64(n) < 100:
 		return append(dst, byte(kind), '0'+byte(n/10), '0'+byte(n%10), '\r', '\n')
+	case uint64(n) < 1000:
+		return append(dst, byte(kind), '0'+byte(n/100), '0'+byte(n/10%10), '0'+byte(n%10), '\r', '\n')
 	}
 	return append(strconv.AppendInt(append(dst, byte(kind)), n, 10), '\r', '\n')
 }

@@ -4,6 +4,7 @@ const (
 	summary  = "protocol/usual/summary.go"
 	entry    = "protocol/usual/entry.go"
 	crowd    = "protocol/usual/crowd.go"
+	glance   = "protocol/readrule/glance.go"
 	spellOut = "protocol/gateway/spellout.go"
 )
 
@@ -31,5 +32,9 @@ var readMutants = []mutant{
 	{"crowdOfAnyManner", crowd, "other.Manner == manner && ", ""},
 	{"crowdOutlivesValue", crowd, " && (v.Expires == 0 || v.Expires > c.view.now)", ""},
 	{"crowdMissForLoad", crowd, " && (v.Found || c.Manner&Loads == 0)", ""},
+	{"glanceBeyondWatermark", glance, " || !b.Watermark.Covers(&req.Cut)", ""},
+	{"glanceBelowHorizon", glance, " || !req.Cut.Covers(&store.Horizon)", ""},
+	{"glanceWithoutHorizon", glance, "reply.Past = store.Horizon", ""},
+	{"glancePastEntries", "storage/mvcc/changes.go", "s.mayHaveEntries(hash) || ", ""},
 	{"crowdNotJudged", "protocol/recovery/clearance.go", "least != 0 && least <=", "false && least <="},
 }
