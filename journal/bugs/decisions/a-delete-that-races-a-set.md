@@ -33,3 +33,14 @@ The first round now asks for the outline of the record that it shows. The key's 
 An erasure takes about 27 bytes in the receipts and 40 in the index, for a minute. Both count towards the receipts' share of memory.
 
 The new story races three deletes, a `GETDEL` and a set, with and without a decider that pauses. It allows no error, and demands exactly one taker. It catches three deliberate flaws: no look at erasures, a look at only the batch's own, and none for decisions. `TestHomesCountNoValueThatStays` no longer excuses `TRYAGAIN`.
+
+## The plain sets that got `TIMEOUT`
+
+An older report had 2 of 235,000 plain `SET`s refused for another write of their key, on busy cores, with no known cause. To find one, 24 connections sent `SET` and `GET` to three nodes for 20 s, while a node was stopped for 15 to 50 ms five times a second. Each clash was logged with its reason.
+
+| the load began | keys | `SET`s | clashes |
+| --- | --- | --- | --- |
+| 0.5 s after the start | 200 | 69,000 | 2, both while the node's clock was in doubt |
+| 4 s after it | 50 | 264,000 | 0 |
+
+A node gives no bound on its region's clocks for 1.5 s after it has agreed on the time. A write that waits in a stall meanwhile cannot be dated by its arrival, so it must yield to another write of its key, or be refused. That is the known rule, and it was left: a joining node could bound those clocks sooner, but at a founding they have yet to converge. The older run was not kept, so that this was its cause is inferred.
