@@ -45,6 +45,7 @@ func TestPagesShowWithTheirHeadAtEveryView(t *testing.T) {
 		for _, form := range pagedForms {
 			w.insist(w.regions[0][0], w.seatDecision("DEL"))
 			for round := range 8 {
+				w.insist(w.regions[0][1], gateway.Op{Kind: gateway.Freeze})
 				change := w.insist(w.regions[0][0], w.appendToSeat(form, round))
 				var reads []*gateway.Op
 				left, exact := 0, 0

@@ -19,6 +19,8 @@ const (
 	opField     = "(field)"
 	opAssign    = "(=)"
 	opSetGlobal = "(global)"
+	// These stand for calls of redis.call and redis.pcall, so that most scripts need no table of that library.
+	opCall, opProtectedCall = "(call)", "(pcall)"
 )
 
 func opArithmetic(sign string) string { return "(" + sign + ")" }
@@ -30,6 +32,9 @@ var operators = map[string]function{
 	opArithmetic("/"): arithmetic("__div", func(a, b float64) float64 { return a / b }),
 	opArithmetic("%"): arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) }),
 	opArithmetic("^"): arithmetic("__pow", math.Pow),
+
+	opCall:          func(m *machine) int { return m.command(true) },
+	opProtectedCall: func(m *machine) int { return m.command(false) },
 
 	opConcat:    (*machine).concat,
 	opAssign:    (*machine).assign,

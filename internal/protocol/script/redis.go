@@ -13,9 +13,9 @@ import (
 // The redis library, and the conversions between replies and Lua's values.
 
 func (m *machine) openRedis() *lua.LTable {
-	library := m.define(m.NewTable(), map[string]function{
-		"call":         func(m *machine) int { return m.command(true) },
-		"pcall":        func(m *machine) int { return m.command(false) },
+	library := m.define(m.CreateTable(0, 12), map[string]function{
+		"call":         operators[opCall],
+		"pcall":        operators[opProtectedCall],
 		"error_reply":  func(m *machine) int { return m.give(m.tagged("err", withPrefix(string(m.extend(nil, m.str(1)))))) },
 		"status_reply": func(m *machine) int { return m.give(m.tagged("ok", m.str(1))) },
 		"sha1hex": func(m *machine) int {

@@ -284,12 +284,24 @@ func (r *rewriter) expr(expr ast.Expr) ast.Expr {
 		if len(e.Method) > 4*shortBytes {
 			r.err = errors.New("a method's name is too long")
 		}
-		e.Func, e.Receiver = r.expr(e.Func), r.expr(e.Receiver)
+		e.Func, e.Receiver = r.callee(e.Func), r.expr(e.Receiver)
 		r.exprs(e.Args)
 	default:
 		return r.operator(expr)
 	}
 	return expr
+}
+
+// callee rewrites the function of a call. No script can change the library, or the global that has it.
+func (r *rewriter) callee(expr ast.Expr) ast.Expr {
+	if e, ok := expr.(*ast.AttrGetExpr); ok {
+		library, _ := e.Object.(*ast.IdentExpr)
+		name, _ := e.Key.(*ast.StringExpr)
+		if library != nil && name != nil && library.Value == "redis" && (name.Value == "call" || name.Value == "pcall") && !r.isLocal(library.Value) {
+			return variable(e, "("+name.Value+")")
+		}
+	}
+	return r.expr(expr)
 }
 
 func (r *rewriter) constructor(e *ast.TableExpr) ast.Expr {
