@@ -62,11 +62,11 @@ func twoGroups(t *testing.T, story func(w *world, keys [][]byte, groups [2][]*ma
 
 // One session reads the sound shard, whose key keeps changing, and then both in a snapshot.
 func TestSnapshotsAreAnsweredInTimeWhileAGroupsReportsAreLate(t *testing.T) {
-	for _, lag := range []stamp.Time{60 * ms, 130 * ms, 400 * ms} {
-		t.Run(lag.Duration().String(), func(t *testing.T) {
+	for _, h := range []hunger{{gap: 4 * ms, near: 60 * ms}, {gap: 4 * ms, near: 130 * ms}, {gap: 4 * ms, near: 400 * ms}, {gap: 70 * ms}} {
+		t.Run(fmt.Sprint(h.gap.Duration(), "+", h.near.Duration()), func(t *testing.T) {
 			twoGroups(t, func(w *world, keys [][]byte, groups [2][]*machine) {
 				entry := groups[1][0]
-				defer w.starve(groups[0][1], hunger{gap: 4 * ms, near: lag})()
+				defer w.starve(groups[0][1], h)()
 				w.runFor(second)
 				w.crashFor(groups[0][2], 20*second)
 				w.runFor(2 * second)

@@ -37,10 +37,6 @@ func (l *lateness) tick(mono, usual stamp.Time) {
 // helpTakes returns how much longer than usual an answer from the quicker of the live peers would take.
 // A node that has just been held up has yet to read its links, and allows for that too.
 func (s *neighbours) helpTakes() stamp.Time {
-	return 2 * max(s.leastLateness(), s.env.Mono-s.env.TickDueAt-nodeview.IdleBeat)
-}
-
-func (s *neighbours) leastLateness() stamp.Time {
 	least := stamp.Never
 	for _, j := range s.others() {
 		if s.expects(j) {
@@ -48,9 +44,9 @@ func (s *neighbours) leastLateness() stamp.Time {
 		}
 	}
 	if least == stamp.Never {
-		return 0
+		least = 0
 	}
-	return least
+	return 2 * max(least, s.env.Mono-s.env.TickDueAt-nodeview.IdleBeat)
 }
 
 // expects reports whether peer j has been heard as lately as its lateness allows.
@@ -58,17 +54,27 @@ func (s *neighbours) expects(j int) bool {
 	return s.env.TickDueAt-s.peers[j].heard < silence+s.peers[j].lateness.by
 }
 
-// keptBack returns how far the late reports of all its live peers keep this replica's watermark back.
-func (s *neighbours) keptBack() stamp.Time {
-	if s.Stranded() || s.leastLateness() == 0 {
-		return 0
+// noteKeptBack follows how far its peers keep this replica's watermark back, if all that are live are late or starved.
+// A starved one may run in bursts, with reports that are fresh whenever they come. So the worst of late counts.
+func (s *neighbours) noteKeptBack() {
+	late, since := false, s.env.Mono-s.keptBackAt
+	for _, j := range s.others() {
+		if p := &s.peers[j]; s.expects(j) {
+			if late = p.lateness.by > 0 || p.progress.Yields; !late {
+				break
+			}
+		}
 	}
-	return max(s.Lag(s.home)-nodeview.IdleBeat, 0)
+	if s.keptBackAt = s.env.Mono; !late || s.Stranded() {
+		s.keptBack = 0
+		return
+	}
+	s.keptBack = max(s.keptBack-s.keptBack*min(since, lateMemory)/lateMemory, s.Lag(s.home)-nodeview.IdleBeat)
 }
 
 // groupLateness is that of the group's best replica. One that is starved finds all its peers late, which says nothing of them.
 func (s *neighbours) groupLateness() stamp.Time {
-	late := s.keptBack()
+	late := s.keptBack
 	if s.yields() {
 		return 0
 	}

@@ -14,6 +14,8 @@ type neighbours struct {
 
 	peers [topology.Replicas]peer
 	hunger
+	// keptBack is how far late peers have held the watermark back, as of keptBackAt.
+	keptBack, keptBackAt stamp.Time
 }
 
 type peer struct {

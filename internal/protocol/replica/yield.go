@@ -25,7 +25,8 @@ type hunger struct {
 const (
 	// A replica is starved once its ticks have been leastStrain late, and strainRatio times as late as any peer's, for starvedAfter.
 	leastStrain, strainRatio, starvedAfter = 8 * ms, 3, 250 * ms
-	pullSpan                               = 128 * ms
+	// A pull brings pullSpan of a region's writes, or leastPull entries if those are more.
+	pullSpan, leastPull = 128 * ms, 16
 )
 
 func (s *neighbours) yields() bool { return s.feeder != 0 }
@@ -111,7 +112,7 @@ func (s *repair) pull(r stamp.Region) bool {
 		s.env.Counters.countRepair(Outrun)
 	}
 	span := pullSpan
-	if !s.neighbours.expects(s.others()[0]) || !s.neighbours.expects(s.others()[1]) { // every call of the group now waits for this replica
+	if s.neighbours.LivePeers() < 2 && mono-s.neighbours.starvedAt < starvedAfter { // every call of the group waits for this replica
 		span /= 8
 	}
 	if fresh || o.near.until-mine < span/2 || mono-o.near.askedAt > lease/4 || o.missed == node {
@@ -134,4 +135,12 @@ func (s *neighbours) passYielder(reach, mine *stamp.Vector) {
 			}
 		}
 	}
+}
+
+// unacked returns how many entries are on their way to a subscriber, as far as it has said.
+func (sub *subscription) unacked() (n int) {
+	for j, sent := range sub.sent {
+		n += int(sent - min(sent, sub.acked[j]))
+	}
+	return n
 }

@@ -16,7 +16,7 @@ Commits 0ad03db5 and 472b58c7 let such a read wait up to 1 s more, and capped th
 
 The floor is there so that no session takes on a time which some shard cannot cover yet. For other regions' writes it already follows the slowest group. Now it does so for the region's own.
 
-- A replica whose live peers' reports are all late tells them how far its watermark trails, less 24 ms. The group's lateness is the least of theirs. So one starved replica of three counts for nothing, and nor does a group that is down.
+- A replica whose live peers are all late, or [yield](../repair/a-starved-replica-yields.md), tells them how far its watermark has lately trailed, less 24 ms. Late reports alone missed a peer that runs in bursts, whose reports are fresh when they come. The group's lateness is the least of theirs. So one starved replica of three counts for nothing, and nor does a group that is down.
 - From 24 ms, that group tells every node of the region, ten times a second, unless another has. The word lapses after 300 ms.
 - Each node's floor stands still until it trails the clock by as much, up to 750 ms. Horizons follow floors, so every shard keeps that view.
 

@@ -18,7 +18,7 @@ A starved machine's ten nodes had 0.55 cores for 90,000 copies a second. They fe
 A replica yields once its ticks have been 8 ms late, and three times as late as each live peer's, for 250 ms.
 
 - It has its direct streams stand by, and waits for their word, so that nothing comes twice.
-- It asks one peer for the next 128 ms of each region's writes, and for more when half have come. That bounds its queue with no controller. It keeps up if a round trip takes it less than that, and otherwise falls behind. While a peer is silent it asks for an eighth of that, since every call of the group then waits for it.
+- It asks one peer for the next 128 ms of each region's writes, and for more when half have come. That bounds its queue with no controller. It keeps up if a round trip takes it less than that, and otherwise falls behind. While a peer is silent it asks for an eighth of that, since every call of the group then waits for it. It always gets 16 entries: without that, a lightly loaded replica that was only slow to wake fell 4 s behind in 10 s, and with it 0.3 to 1.1 s.
 - It passes a read that needs more than it has to its peers at once.
 - While the third replica is silent, the cut trails the sound one by 250 ms at most. The cut is advice, and already leaves out a group that is down.
 - It goes back once it has caught up, and has not been starved for 2 s. Of two that yield, the less starved goes back at once.
