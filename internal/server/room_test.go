@@ -28,7 +28,7 @@ var longReplies = map[string][]string{
 	"zpopmin": {"zset"}, "zpopmax": {"zset"}, "lindex": {"list 0"}, "lrange": {"list 0 -1"}, "lpop": {"list"}, "rpop": {"list"},
 	"eval": {"SCRIPT 0", "SCRIPT 1 small"}, "eval_ro": {"SCRIPT 1 small"}, "evalsha": {"SHA 1 small"}, "evalsha_ro": {"SHA 0"},
 	"wp.get": {"string new"}, "wp.mget": {"string new"}, "wp.each": {"string new"}, "wp.view": {"string new"}, "wp.rows": {"string new"}, "wp.load": {"string new"},
-	"wp.dump": {"string"}, "wp.export": {"hash"}, "wp.part": {"hash 0"}, "wp.read": {"small new HMGET MANY", "hash new HGETALL"},
+	"wp.dump": {"string"}, "wp.export": {"string"}, "wp.part": {"hash 0"}, "wp.read": {"small new HMGET MANY", "hash new HGETALL"},
 	"wp.do": {"string new ID * GET", "list new ID NEWID LPOP", "small new ID NEWID EVAL SCRIPT"},
 	"multi": {"; HMGET small MANY ; EXEC", "; HGET hash f ; EXEC", "; LPOP list ; EXEC"},
 	"echo":  {"BIG"}, "ping": {"BIG"}, "command": {"GETKEYS GET BIG"},
