@@ -1,12 +1,12 @@
 # A lone call wakes fewer threads
 
-- About: what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved
+- About: how one unpipelined call in the Go client came to cost what a bare socket does, and why the client's CPU under load was not halved
 - State: open
-- Test: `TestNoCommandPassesOneThatItsCallerIsWriting`
+- Test: `TestNoCommandPassesOneThatItsCallerIsWriting`, `TestALoneCallerLeavesWhenItsContextEnds`, `TestCallersThatAreOftenAloneGetTheirOwnAnswers`
 
 ## The problem
 
-Most services make one call at a time. The aim was to halve that call's cost, and the client's CPU for an operation under load. **Both were missed.**
+Most services make one call at a time. The aim was to halve that call's cost, and the client's CPU for an operation under load. **Both were missed,** though a lone call now costs what it does on a bare socket.
 
 ## One call
 
@@ -31,7 +31,27 @@ The figures for 5 ms include the sleep between calls. A spaced call's cost above
 
 A third change came later. A call that follows a pause, and is answered within 1 ms, sets the watcher's timer back as it ends. In two runs in turn on a busy machine, a spaced `Get` went from 10.2 and 10.4 sleeps to 8.3 and 8.6, and from 468 and 414 µs to 451 and 359. Back to back it takes 71 to 78 µs, against a bare socket's 59 to 63.
 
-What is left is the hand-over from the reader to the caller. A caller could read its own reply too. But a deadline, a cancelled context or a second copy's answer must then interrupt that read, and somebody must watch the idle socket. That was not built.
+### The caller reads its own reply
+
+What was left was the hand-over from the reader to the caller. Go wakes another thread whenever a goroutine becomes ready, and that thread finds nothing and sleeps again. Those two steps had 27% of a `Get`'s samples.
+
+So the reader stands aside once two lone calls come within 50 ms, and the next caller reads for itself. We had put that off for two reasons, and each has one rule:
+
+- **Something else may end the call:** its context, its timeout, or a second copy's answer. The caller waits only for a reply's first bytes, and takes it only if all of it has come. So a deadline on the socket can recall it at any moment, and the reader goes on from there. Timeouts and copies all begin in `outstanding`, which does that.
+- **Somebody must watch an idle socket.** Any other command brings the reader back, and so does the watcher's sweep after 50 ms. Until then, a server's end is found by the next call, which is retried at once.
+
+These are two runs in turn on four shared cores, in µs. In the last, the host became quicker for `Get`s and the socket alike.
+
+| | before | after | a bare socket, in the four runs |
+| --- | --- | --- | --- |
+| `Get`, back to back: CPU | 64, 61 | 45, 33 | 49, 46; 45, 31 |
+| its median time | 92, 88 | 84, 56 | 80, 77; 76, 36 |
+| times that a thread slept | 2.2, 2.1 | 1.0, 0.9 | 1.4 to 1.9 |
+| `Set`, back to back: CPU | 77, 79 | 55, 56 | |
+| `Get`, 5 ms apart: CPU | 286, 361 | 328, 371 | 319, 384; 326, 461 |
+| times that a thread slept | 8.3, 8.5 | 7.4, 7.4 | 10.5 to 11.9 |
+
+Back to back, a call costs 29% less. A spaced one shows no gain in CPU beyond the noise, and was at the socket's cost already.
 
 ## Under load
 
@@ -59,6 +79,29 @@ A call costs a generator about 27 µs, or some 150 cache misses in a row, since 
 That is too little for so much `unsafe`. On sixty machines the generator took 8.1 µs before the first two rows, and 8.2 on slower hosts after. About a fifth of it is the scheduler and channels, an eighth system calls, and a third the benchmark's own work. To halve it, callers would need to do without a goroutine each.
 
 Shorter rounds were tried again too, on two machines of four in one stand-in, with ten nodes each. At half or a third of their length, those machines' reads were quicker in some runs and slower in others, so rounds stayed as they are.
+
+### What the cost is made of
+
+Two generators ran at once beside a bare cluster with rounds of 12 ms, at 73,000 operations a second each. They then make 15 to 17 commands a write and cost 7.5 to 8.5 µs an operation, as on sixty machines.
+
+| the same code | µs an operation |
+| --- | --- |
+| `BenchmarkGenerator`, at 400,000 a second on one core | 2.0 |
+| one thread, at 160,000 a second; at 73,000; at 30,000 | 4.8; 6.0; 8.1 |
+| two threads, at 73,000 | 6 to 7% less than three |
+| one thread, in turn with three | 20 to 21% less |
+
+So on one thread an operation adds 4.1 µs, and 0.13 cores go on waking up. Three threads double the latter. That is why prefetching gains so little: it can only help with the 2 µs between a warm operation and a cold one. Yet one thread [is not enough](../speed/rounds-on-real-machines.md) on a starved machine.
+
+| change | CPU for an operation | kept |
+| --- | --- | --- |
+| a session's buffers in one piece, fetched as it wakes, and a fare drawn without `math.Pow` | -7%, -4% | yes |
+| one allocation for all the values of a reply | -3%, -2% | no: a value that is kept would hold the others |
+| that, and a batch's buffers in one piece | -3%, 0% | no |
+| ten clients' watchers look at the same moments | -4% | no: a service has one client |
+| the generator's timers fire together, every 6 ms | -7%; -13% with the watchers | no: a booking took 13% longer |
+
+Calls with callbacks in place of goroutines would probably reach the goal. They were not built, since no service that makes one call at a time would gain, and the benchmark would stop measuring what such services pay.
 
 ### Resends
 

@@ -20,6 +20,12 @@ The bare cluster has no logs and no closed times. Here a write is safe because i
 
 The third is the only one that could be made to work. It would buy the second half of the gain with the property that the protocol was chosen for.
 
+### What one round trip could gain
+
+A [trace on sixty machines](../../measurements/a-bookings-calls-traced.md) later bounded it. A write took 48 ms on average. A read of three keys has the shape that the write would have, two crossings with the slowest of three replicas, and took 36. So a booking's 4.9 writes would save **57 ms of 729, or 8%,** if the new messages cost nothing.
+
+They would not. A machine takes 6,700 writes a second, and each would add four messages, two more copies of its value, and two witnesses' records. At 0.5 µs a message and 2 for a record that is 0.04 cores, and 5 MB a second more cost the network about 0.05. Those are estimates. In the same runs, 0.11 cores of other work made every call a third slower. So the booking would probably get longer, and the slowest machines, which set the p99, would have more to do. It was not built.
+
 ## What was built
 
 To store an entry is already to commit it, and the coordinator has journalled it before it leaves. So once both peers have it, all three do, and only the coordinator has yet to know. Each `Sync` names the entry nodes that wait, and each peer sends its own `Vouch`. Two of those end the write.

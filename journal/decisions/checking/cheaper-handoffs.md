@@ -1,0 +1,25 @@
+# Roaming hops go to one neighbour at a time
+
+- About: what `--roam` cost the machines that it measured, and how generators now hand hops over
+- State: current
+- Test: `TestRoamingHopsAreMadeAndCheckedOnOtherHosts`
+
+## The problem
+
+With `--roam`, each hop went to a random generator of the region, and each of the nine links was written every 10 ms. On sixty machines that [made every call a third slower](../../measurements/a-bookings-calls-traced.md#why-roaming-was-slower). Real services pay for their calls to each other too, but that is not the cache's time.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Write each link every 25 ms | A hop is due 30 ms after the last, so many would come late, and count against the cache. On paper. |
+| Send all of a few milliseconds' hops to one random neighbour | As few packets, but some host would get three batches at once and another none. Its load would swing by 40% in 30 ms. On paper. |
+| **Send them to each neighbour in turn, for 4 ms** | 250 packets a second in place of 900. Generators turn by the clock, each from its own place, so every host has one sender at a time. |
+
+A guest also used to get a goroutine as it came, which slept until the hop was due. It now waits as bytes, and wakes one once.
+
+**The cache's work is the same.** Every hop is made on another host than the last, all hosts get equal shares whatever their load, and a late handoff still counts against the booking. The next host now follows from the time at which a hop ends, and no longer from a draw.
+
+## Figures
+
+The stand-in has only three neighbours, so it cannot show the packets. At 120,000 operations a second, in one run each, a generator took 8.9 µs an operation before and 8.5 after.
