@@ -82,6 +82,8 @@ type watch struct {
 	// topics are the last words of its command.
 	topics []string
 	cursor string
+	// quick asks for progress every few milliseconds.
+	quick bool
 	// failures counts the attempts since its cursor last moved, and failedAt is when the first ended.
 	failures int
 	failedAt time.Time
@@ -192,6 +194,9 @@ func (w *watch) request() (request []byte) {
 	words := []string{"WP.WATCH", w.client.tokenOf(w.session)}
 	if w.cursor != "" {
 		words = append(words, "FROM", w.cursor)
+	}
+	if w.quick {
+		words = append(words, "QUICK")
 	}
 	return resp.AppendCommand(resp.AppendCommand(request, "CLIENT", "SETNAME", opts.Name), append(words, w.topics...)...)
 }

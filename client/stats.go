@@ -19,6 +19,8 @@ type Stats struct {
 	Failovers uint64
 	// Fallbacks are rows that read-through calls gave from the database without caching them.
 	Fallbacks uint64
+	// LocalHits and LocalMisses count the keys of Options.Local that were read from copies, and from servers.
+	LocalHits, LocalMisses uint64
 	// Refusals counts error replies by prefix, including those that a retry cured.
 	Refusals map[string]uint64
 }
@@ -46,7 +48,9 @@ func (c *Client) Stats() Stats {
 	n := &c.counters
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	hits, misses := c.local.counts()
 	return Stats{
+		LocalHits: hits, LocalMisses: misses,
 		Commands: n.commands.Load(), Flushes: n.flushes.Load(),
 		Retries: n.retries.Load(), Hedges: n.hedges.Load(), Failovers: n.failovers.Load(),
 		Fallbacks: n.fallbacks.count.Load(), Refusals: maps.Clone(n.refusals),

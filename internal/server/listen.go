@@ -31,13 +31,16 @@ type listener struct {
 	user *access.User
 }
 
-// wpWatch is WP.WATCH token [FROM cursor] KEY key ... | PREFIX prefix.
+// wpWatch is WP.WATCH token [FROM cursor] [QUICK] KEY key ... | PREFIX prefix.
 func (c *conn) wpWatch(args [][]byte) error {
 	l := &listener{conn: &c.pipeline, version: c.version, user: c.user.Load()}
 	l.Hear = l.hear
 	rest := args[2:]
 	if is(rest[0], "FROM") {
 		l.From, rest = append([]byte{}, rest[1]...), rest[2:]
+	}
+	if len(rest) > 0 && is(rest[0], "QUICK") {
+		l.Quick, rest = true, rest[1:]
 	}
 	switch {
 	case len(rest) == 2 && is(rest[0], "PREFIX"):
@@ -47,7 +50,7 @@ func (c *conn) wpWatch(args [][]byte) error {
 			l.Topics = append(l.Topics, wire.Topic{Name: string(key)})
 		}
 	default:
-		return errors.New("ERR syntax error: WP.WATCH takes token [FROM cursor], and then KEY key ... or PREFIX prefix")
+		return errors.New("ERR syntax error: WP.WATCH takes token [FROM cursor] [QUICK], and then KEY key ... or PREFIX prefix")
 	}
 	if err := authorizeWatch(l.user, l.Topics); err != nil {
 		return err

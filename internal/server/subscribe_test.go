@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -28,6 +29,13 @@ func expectSilence(t *testing.T, c *resptest.Conn) {
 	if got := resptest.Text(c.Do("PING")); got != "+PONG" && got != "*[$pong $]" {
 		t.Fatalf("got %.200q; want nothing", got)
 	}
+}
+
+// noise returns bytes that no node tries to compress. The coroutine that does so must not run in a bubble.
+func noise(bytes int) string {
+	text := make([]byte, bytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(text) // it never fails
+	return string(text)
 }
 
 func expectClosed(t *testing.T, c *resptest.Conn) {
@@ -187,7 +195,7 @@ func TestASlowSubscriberIsClosedAndDelaysNobody(t *testing.T) {
 		writer, slow, quick := cluster.dialNode(0, 1), cluster.dialNode(0, 1), cluster.dialNode(0, 1)
 		slow.Expect("SUBSCRIBE c", "*[$subscribe")
 		quick.Expect("SUBSCRIBE c", "*[$subscribe")
-		text := strings.Repeat("m", keyspace.MaxMessageBytes)
+		text := noise(keyspace.MaxMessageBytes)
 		for sent := 0; writer.Do("PUBLISH", "c", text).Int == 2; sent += len(text) {
 			if got := quick.Reply(); sent > 4*maxUnheardBytes || string(got.Elems[2].Text) != text { // the pipe holds some
 				t.Fatalf("it is still open, %d bytes behind, or the other heard %.40s", sent, resptest.Text(got))

@@ -30,6 +30,7 @@ type Config struct {
 	Hot         string        `enum:"none,reads,writes" default:"none" help:"Give one key half of all reads, or of all writes (${enum})."`
 	Scoped      bool          `help:"Keep each booking's cart and holds in the region where it began. The first generator declares a scope for each region."`
 	Verify      bool          `help:"Afterwards, check that every region holds every acknowledged write."`
+	Local       bool          `help:"Keep copies of fares in each client's process. The main job does not."`
 	Trace       uint64        `placeholder:"N" help:"Put the calls of one booking in N in the record, for bench/fleet/calls.py."`
 
 	Timeout     time.Duration `default:"5s" help:"How long one call is retried before its session is aborted."`

@@ -76,6 +76,9 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	if g.driver, err = target.Dial(); err != nil {
 		return nil, err
 	}
+	if own, is := g.driver.(*driver.Waypoint); is && g.cfg.Local {
+		own.Local.Prefixes = []string{g.names.fares}
+	}
 	defer g.driver.Close()
 	if err := g.findRegions(); err != nil {
 		return nil, err

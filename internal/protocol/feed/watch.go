@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ var (
 	errStalled   = fmt.Errorf("%w this node has lost touch with a group of these keys; resume from the last cursor on another", gateway.ErrTryAgain)
 	errTooMany   = fmt.Errorf("%w this node follows too many keys and prefixes", gateway.ErrBusy)
 	errKeyCount  = fmt.Errorf("ERR a watch takes 1 to %d keys, or one prefix", MaxKeys)
+	errQuickKeys = fmt.Errorf("ERR a QUICK watch takes up to %d keys, or one prefix", quickStreams)
 	errKeySize   = fmt.Errorf("ERR the key is over the limit of %d bytes", keyspace.MaxKeyBytes)
 	errReserved  = fmt.Errorf("ERR keys that begin with %q are reserved", keyspace.ReservedPrefix)
 )
@@ -48,6 +50,8 @@ type Watch struct {
 	Token token.Token
 	// From, unless nil, is a cursor to resume from.
 	From []byte
+	// Quick asks for progress at each quickBeat, for copies that are served only to the sessions that it covers.
+	Quick bool
 	// Ready is called when there comes to be something to Take. It must not call the node.
 	Ready func()
 
@@ -73,7 +77,7 @@ type Watch struct {
 
 // watches are those of a node, each list in the order of dueAt.
 type watches struct {
-	waiting, running list.List
+	waiting, running, quick list.List
 	// era and restart are those that the running ones' cursors name.
 	era, restart stamp.Time
 }
@@ -105,7 +109,7 @@ func (f *Feed) Unwatch(w *Watch) {
 		st.leave(f.named[w.names[i]].lingersUntil())
 	}
 	f.waiting.Remove(w.place)
-	f.running.Remove(w.place)
+	w.line().Remove(w.place)
 	f.counts.Watches--
 	w.place, w.seats, w.streams = nil, nil, nil
 }
@@ -129,6 +133,8 @@ func (w *Watch) give(e Event) {
 func (f *Feed) admit(w *Watch) error {
 	if len(w.Topics) == 0 || len(w.Topics) > MaxKeys {
 		return errKeyCount
+	} else if w.Quick && len(w.Topics) > quickStreams {
+		return errQuickKeys
 	}
 	for _, t := range w.Topics {
 		if len(t.Name) > keyspace.MaxKeyBytes {
@@ -207,7 +213,7 @@ func (f *Feed) regionsStreamOf(t wire.Topic) streamName {
 }
 
 func (f *Feed) checkScopes() {
-	for _, l := range [...]*list.List{&f.waiting, &f.running} {
+	for _, l := range [...]*list.List{&f.waiting, &f.running, &f.quick} {
 		eachWatch(l, func(w *Watch) bool {
 			for i, t := range w.Topics {
 				name, err := f.streamOf(t)
@@ -246,23 +252,36 @@ func (f *Feed) tickWatches() {
 		}
 		return begun < beginTogether
 	})
-	eachWatch(&f.running, func(w *Watch) bool {
-		if w.dueAt > f.env.Mono {
-			return false
-		}
+	eachWatch(&f.running, (*Watch).progressIfDue)
+	eachWatch(&f.quick, (*Watch).progressIfDue)
+}
+
+// line returns the list that has the watch once it has begun.
+func (w *Watch) line() *list.List {
+	if w.Quick {
+		return &w.feed.quick
+	}
+	return &w.feed.running
+}
+
+func (w *Watch) progressIfDue() bool {
+	due := w.dueAt <= w.feed.env.Mono
+	if due {
 		w.progress()
-		return true
-	})
+	}
+	return due
 }
 
 // checkHistory ends every running watch, and every interest, once writes may have been destroyed.
 func (f *Feed) checkHistory() {
 	if f.era != f.env.Era || f.restart != f.env.Restart {
 		f.era, f.restart = f.env.Era, f.env.Restart
-		eachWatch(&f.running, func(w *Watch) bool {
-			w.end(errDisaster)
-			return true
-		})
+		for _, l := range [...]*list.List{&f.running, &f.quick} {
+			eachWatch(l, func(w *Watch) bool {
+				w.end(errDisaster)
+				return true
+			})
+		}
 		f.endInterests(errMissed, anyInterest)
 	}
 }
@@ -370,15 +389,15 @@ func (w *Watch) attach() bool {
 		f.counts.Events += uint64(len(changes.List))
 	}
 	f.waiting.Remove(w.place)
-	w.place, w.dueAt, w.movedAt = f.running.PushBack(w), f.env.Mono+f.progressEvery(), f.env.Mono
+	w.place, w.dueAt, w.movedAt = w.line().PushBack(w), f.env.Mono+w.progressEvery(), f.env.Mono
 	return true
 }
 
-func (f *Feed) progressEvery() stamp.Time {
-	if f.ProgressEvery != 0 {
-		return f.ProgressEvery
+func (w *Watch) progressEvery() stamp.Time {
+	if w.Quick { // it looks at each tick
+		return 0
 	}
-	return progressEvery
+	return cmp.Or(w.feed.ProgressEvery, progressEvery)
 }
 
 // reached returns how far all its streams have come.
@@ -403,9 +422,15 @@ func (w *Watch) progress() {
 		w.end(errStalled)
 		return
 	}
-	w.at, w.dueAt = at, f.env.Mono+f.progressEvery()
-	f.running.MoveToBack(w.place)
-	w.give(Event{Token: f.cursorAt(&w.at)})
+	moved := w.at != at
+	w.at, w.dueAt = at, f.env.Mono+w.progressEvery()
+	w.line().MoveToBack(w.place)
+	for i := 0; w.Quick && i < len(w.streams); i++ {
+		w.streams[i].hurry()
+	}
+	if moved || !w.Quick {
+		w.give(Event{Token: f.cursorAt(&w.at)})
+	}
 }
 
 func (w *Watch) take(b *batch, ch *wire.KeyChange) {
@@ -413,7 +438,7 @@ func (w *Watch) take(b *batch, ch *wire.KeyChange) {
 	case w.last == ch, w.stale, b.Replayed && w.at.Covers(&b.At):
 	case b.Era != w.feed.era: // its token would get LOST
 		w.stale, w.dueAt = true, 0
-		w.feed.running.MoveToFront(w.place)
+		w.line().MoveToFront(w.place)
 	default:
 		w.last = ch
 		w.feed.counts.Events++

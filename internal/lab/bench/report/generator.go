@@ -7,6 +7,8 @@ type Client struct {
 	Retries      int64 `json:"retries"`
 	Hedges       int64 `json:"hedges"`
 	Failovers    int64 `json:"failovers"`
+	LocalHits    int64 `json:"local_hits,omitempty"`
+	LocalMisses  int64 `json:"local_misses,omitempty"`
 }
 
 // Plus returns c with o added so many times.
@@ -14,6 +16,7 @@ func (c Client) Plus(o Client, times int64) Client {
 	return Client{
 		c.Commands + times*o.Commands, c.SocketWrites + times*o.SocketWrites,
 		c.Retries + times*o.Retries, c.Hedges + times*o.Hedges, c.Failovers + times*o.Failovers,
+		c.LocalHits + times*o.LocalHits, c.LocalMisses + times*o.LocalMisses,
 	}
 }
 

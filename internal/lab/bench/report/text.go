@@ -86,6 +86,9 @@ func (s *Summary) Text(timeline bool) string {
 	if c := s.Client; c.Commands > 0 {
 		line("client", "%.1f commands a socket write; %d hedges, %d retries, %d failovers", s.CommandsPerWrite, c.Hedges, c.Retries, c.Failovers)
 	}
+	if c := s.Client; c.LocalHits+c.LocalMisses > 0 {
+		line("copies", "%.1f%% of the reads of fares were of copies in the process", 100*ratio(c.LocalHits, c.LocalHits+c.LocalMisses))
+	}
 	if n := s.Nodes; n != nil {
 		line("messages a node sends a second", "%.0f, and at most %.0f (%s)", n.Messages.Mean, n.Messages.Highest, n.Messages.Node)
 		line("kB a node sends a second", "%.0f, and at most %.0f (%s)", n.Bytes.Mean/1000, n.Bytes.Highest/1000, n.Bytes.Node)

@@ -2,6 +2,7 @@
 //
 //	watch delay   from a change being visible at a node, and from its acknowledgement, to its event there
 //	watch fanout  counts the events that many listeners get, while keys are written at a rate
+//	watch local   counts the reads that a Go client answers from its copies, while keys are written at a rate
 //	watch listen  only listens to a prefix, as beside another benchmark
 package main
 
@@ -28,9 +29,9 @@ var (
 	nodes     = flag.String("nodes", "", "those that are listened to, with commas between")
 	listeners = flag.Int("listeners", 1, "how many there are at each")
 	prefix    = flag.String("prefix", "bench:watch:", "what they watch")
-	rate      = flag.Int("rate", 200, "writes a second, for fanout")
+	rate      = flag.Int("rate", 200, "writes a second, for fanout and local")
 	span      = flag.Duration("for", 10*time.Second, "how long to run")
-	channel   = flag.Bool("channel", false, "have fanout publish to a channel of that name, in place of writing keys")
+	channel   = flag.Bool("channel", false, "publish to a channel of that name, and listen there")
 
 	pool rawresp.Pool
 )
@@ -39,9 +40,9 @@ const patience = 10 * time.Second
 
 func main() {
 	flag.Parse()
-	run := map[string]func(context.Context) error{"delay": delay, "fanout": fanout, "listen": count}[flag.Arg(0)]
+	run := map[string]func(context.Context) error{"delay": delay, "fanout": fanout, "listen": count, "local": local}[flag.Arg(0)]
 	if run == nil || *nodes == "" {
-		log.Fatal("give -nodes and other flags, and then delay, fanout or listen")
+		log.Fatal("give -nodes and other flags, and then delay, fanout, local or listen")
 	}
 	var err error
 	if pool.TLS, pool.Password, err = secure.Credentials(os.Getenv("WAYPOINT_KEYS"), secure.ClientPasswordFile); err == nil {
@@ -65,9 +66,9 @@ func listen(addr string, heard func(name []byte)) error {
 	if err != nil {
 		return err
 	}
-	words := []string{"WP.WATCH", "new", "PREFIX", *prefix}
+	words, named := []string{"WP.WATCH", "new", "PREFIX", *prefix}, 1
 	if *channel {
-		words = []string{"SUBSCRIBE", *prefix}
+		words, named = []string{"SUBSCRIBE", *prefix}, 2
 	}
 	if _, err = do(c, words...); err != nil {
 		return err
@@ -78,7 +79,7 @@ func listen(addr string, heard func(name []byte)) error {
 			if err = errors.Join(err, v.Err()); err != nil {
 				log.Fatalf("a listener at %s: %v", addr, err)
 			} else if len(v.Elems) > 2 {
-				heard(v.Elems[1].Text)
+				heard(v.Elems[named].Text)
 			}
 		}
 	}()
@@ -157,6 +158,9 @@ func delay(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(rand.N(20 * time.Millisecond)) {
 		key := fmt.Sprint(*prefix, rand.Uint64())
 		_, err := do(w, "WP.SET", key, "v", "new", "EX", "600", "ID", "*")
+		if *channel && err == nil {
+			_, err = do(w, "PUBLISH", *prefix, key)
+		}
 		acked, visible := time.Now(), time.Now()
 		// It became visible after the last read that missed it was sent.
 		for ; err == nil; time.Sleep(200 * time.Microsecond) {
