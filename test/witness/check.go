@@ -49,6 +49,8 @@ func (c *checkCommand) judge() (*run, error) {
 	}
 	r.checkAnswers()
 	r.checkWatches()
+	r.checkListeners()
+	r.noteCopies()
 	r.checkDecisions()
 	r.checkCalls(f, inMicros(c.Slack))
 	r.checkRounds(f, r.checkReadBack())

@@ -25,7 +25,8 @@ type story struct {
 	faults string
 	stalls []span
 	// watched is what each recorder's watch was told.
-	watched []*stretch
+	watched  []*stretch
+	listened listened
 	setting
 	// final has what the reading back finds, where that is not the key's last write.
 	final map[string][3]*Call
@@ -109,7 +110,7 @@ func (s *story) save(t *testing.T) *checkCommand {
 			}
 		}
 		end := s.trailer(index, s.stalls, s.now)
-		end.Watched = s.watched
+		end.Watched, end.Listened = s.watched, s.listened
 		w.add(line{Trailer: end})
 		if err := w.close(); err != nil {
 			t.Fatal(err)

@@ -39,6 +39,8 @@ type trailer struct {
 	Scopes []scope
 	// Watched is what its watch was told.
 	Watched []*stretch
+	// Listened is what its subscribers and its tracking connection were.
+	Listened listened
 }
 
 // ping has when a message left by its sender's clock, and came by its receiver's.
@@ -127,6 +129,8 @@ type Call struct {
 	Session int  `json:"s"`
 	Kind    kind `json:"kind"`
 	Plain   bool `json:"plain,omitempty"`
+	// Copied says that a client answered it from its local copies.
+	Copied bool `json:"copied,omitempty"`
 	// After has the calls whose tokens this one carried. For a plain command it is
 	// the last that was answered on the connection.
 	After []ref    `json:"after,omitempty"`

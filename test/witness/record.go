@@ -147,6 +147,9 @@ func (r *recorder) run() error {
 	}
 	var watched []*stretch
 	work.Go(func() { watched = r.newSession().watchOwnKeys() })
+	var heard listened
+	work.Go(func() { heard = r.listen() })
+	start(1, func(s *session, _ int) { s.readCopies() })
 	var stock map[string]tally
 	if r.Decisions {
 		work.Go(func() { stock = r.shop() })
@@ -177,7 +180,7 @@ func (r *recorder) run() error {
 	r.readBack(writers)
 	r.takeStock(stock)
 	stop()
-	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps, r.knownScopes()[1:], watched}})
+	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps, r.knownScopes()[1:], watched, heard}})
 	return err
 }
 

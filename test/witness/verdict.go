@@ -25,6 +25,9 @@ const (
 	confined
 	heardAll
 	heardFresh
+	messagesInOrder
+	messagesFresh
+	invalidated
 	heldOnce
 	countedOnce
 	inOrder
@@ -56,6 +59,10 @@ var wording = [promises][2]string{
 	heardAll:   {"a watch hears each key's last change", "keys"},
 	heardFresh: {"an event's token covers its change", "reads"},
 
+	messagesInOrder: {"messages come once, in order, with no gap", "messages"},
+	messagesFresh:   {"no message outruns its data", "reads"},
+	invalidated:     {"a tracked key is invalidated", "writes"},
+
 	heldOnce:      {"no seat is held twice", "calls"},
 	countedOnce:   {"no increment is lost or doubled", "sizes"},
 	inOrder:       {"a decision reflects all earlier ones", "decisions"},
@@ -69,7 +76,7 @@ var wording = [promises][2]string{
 type finding struct {
 	checked, broken int
 	inconclusive    bool // too much was excused
-	moot            bool // the run had no scopes, no decisions, or no watch
+	moot            bool // the run had no scopes, no decisions, or nobody listening
 	remark          string
 	examples        []string
 }

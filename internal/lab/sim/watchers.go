@@ -11,6 +11,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -30,8 +31,8 @@ type keyWatcher struct {
 	keys   []int
 	// moves is the chance, in percent, that it goes to another node after a progress.
 	moves int
-	// stays keeps it in its region.
-	stays bool
+	// stays keeps it in its region, and quick is as in a feed.Watch.
+	stays, quick bool
 
 	at    *machine
 	node  *node.Node
@@ -54,6 +55,7 @@ type copyOfKey struct {
 
 // watching is the world's part.
 type watching struct {
+	listening
 	watchers []*keyWatcher
 	// sessions are some of those that clients have had.
 	sessions []session
@@ -73,7 +75,7 @@ func (w *world) startWatchers() {
 			}
 		}
 		wa := w.addWatcher(pick(w.dice, w.machines...), topics)
-		wa.moves = pick(w.dice, 0, 3, 20)
+		wa.moves, wa.quick = pick(w.dice, 0, 3, 20), len(topics) <= 16 && w.percent(50)
 		w.after(pick(w.dice, 0, w.between(0, w.length)), wa.move)
 	}
 }
@@ -145,7 +147,7 @@ func (wa *keyWatcher) move() {
 }
 
 func (wa *keyWatcher) ask() {
-	w, m, watch := wa.w, wa.at, &feed.Watch{Topics: wa.topics}
+	w, m, watch := wa.w, wa.at, &feed.Watch{Topics: wa.topics, Quick: wa.quick}
 	if !m.running() {
 		wa.move()
 		return
@@ -251,6 +253,27 @@ func (wa *keyWatcher) onProgress(cursor string) {
 			break
 		}
 	}
+	for i := max(len(w.sessions)-3, 0); i < len(w.sessions) && w.doomed == 0 && w.lostRegion == 0; i++ {
+		wa.serveSnapshot(&at, w.sessions[i])
+	}
+}
+
+// serveSnapshot answers a session from all the copies that the Go client's rules let it have.
+func (wa *keyWatcher) serveSnapshot(cursor *token.Token, s session) {
+	w, served := wa.w, &call{m: wa.at, session: s}
+	past, _ := token.Parse([]byte(s.token))
+	for _, k := range wa.keys {
+		read := wa.copies[k].read
+		if read != nil && !w.mayHaveEnded(read, 0) && cursor.Vouches(&read.op.Token) && cursor.Serves(&past, keyspace.Hash(w.keys[k].name)) {
+			served.number, served.keys, served.got = read.number, append(served.keys, k), append(served.got, read.got...)
+			served.op.Results = append(served.op.Results, read.op.Results...)
+		}
+	}
+	if len(served.keys) > 0 {
+		w.count("snapshots of copies checked")
+		w.logf("%v serves w%v of k%v", wa, served.got, served.keys)
+		w.check(served, oracle.Set{})
+	}
 }
 
 // refresh reads a key, again and again until that succeeds.
@@ -297,24 +320,40 @@ func (w *world) mayHaveEnded(read *call, by stamp.Time) bool {
 
 // judgeWatchers is for a cluster whose replicas agree.
 func (w *world) judgeWatchers() {
-	if len(w.watchers) > 0 {
+	if len(w.watchers)+len(w.audiences) > 0 {
 		w.awaitSpread(w.now + convergeWithin) // of the last writes
 	}
 	for _, wa := range w.watchers {
-		from := w.now
-		var fault error
-		agrees := func() bool {
-			fault = wa.disagreement(from)
-			return fault == nil
-		}
-		// Nothing is written any more, so a change that was missed stays missed.
-		for deadline := w.now + recoverWithin/2; !agrees(); w.runFor(100 * ms) {
-			if w.now > deadline {
-				w.failf("%v", fault)
-			}
-		}
+		w.awaitCopies(wa.disagreement)
 		w.count("watchers judged")
 	}
+	for _, a := range w.audiences {
+		w.awaitCopies(a.disagreement)
+	}
+}
+
+// awaitCopies is for when nothing is written any more, so that a change that was missed stays missed.
+func (w *world) awaitCopies(disagreement func(from stamp.Time) error) {
+	for from := w.now; ; w.runFor(100 * ms) {
+		if fault := disagreement(from); fault == nil {
+			return
+		} else if w.now > from+recoverWithin/2 {
+			w.failf("%v", fault)
+		}
+	}
+}
+
+// compareCopy judges the read that somebody keeps by a final one.
+func (w *world) compareCopy(keeper fmt.Stringer, kept, now *call) error {
+	got, missing := kept.got[0], now.got[0] == oracle.Miss
+	switch {
+	case w.history.Evicting && (missing || got == oracle.Miss):
+	case missing && w.mayHaveEnded(kept, 0) && !w.mayHaveEnded(kept, sweptWithin):
+		return fmt.Errorf("expiry missed: %v has w%d of k%d", keeper, got, kept.keys[0])
+	case got != now.got[0] || kept.op.Results[0].Expires != now.op.Results[0].Expires:
+		return fmt.Errorf("change missed: %v has w%d of k%d from op%d, but %v got w%v", keeper, got, kept.keys[0], kept.number, now, now.got)
+	}
+	return nil
 }
 
 func (wa *keyWatcher) disagreement(from stamp.Time) error {
@@ -326,14 +365,10 @@ func (wa *keyWatcher) disagreement(from stamp.Time) error {
 		if kept == nil || kept.read == nil || wa.heardAt < from || now.op.Err != nil {
 			return fmt.Errorf("stuck: %v has no progress, or no copy of k%d", wa, k)
 		}
-		got, missing := kept.read.got[0], now.got[0] == oracle.Miss
-		switch {
-		case w.history.Evicting && (missing || got == oracle.Miss):
-		case missing && w.mayHaveEnded(kept.read, 0) && !w.mayHaveEnded(kept.read, sweptWithin):
-			return fmt.Errorf("expiry missed: %v has w%d of k%d", wa, got, k)
-		case got != now.got[0] || kept.read.op.Results[0].Expires != now.op.Results[0].Expires:
-			return fmt.Errorf("change missed: %v has w%d of k%d from op%d, but %v got w%v", wa, got, k, kept.read.number, now, now.got)
-		case kept.event != nil && missing != (kept.event.Kind != wire.ChangeSet) && !w.history.Evicting:
+		if err := w.compareCopy(wa, kept.read, now); err != nil {
+			return err
+		}
+		if missing := now.got[0] == oracle.Miss; kept.event != nil && missing != (kept.event.Kind != wire.ChangeSet) && !w.history.Evicting {
 			return fmt.Errorf("wrong last event: %v heard %s, but %v got w%v", wa, kept.event.Kind, now, now.got)
 		}
 	}

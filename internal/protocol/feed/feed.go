@@ -70,6 +70,9 @@ type Feed struct {
 	// ProgressEvery, unless zero, is how often watches get progress. Tests set it before the first.
 	ProgressEvery stamp.Time
 
+	// Room is the most that its logs may take, if that is below their own limit.
+	Room int64
+
 	env     *nodeview.View
 	home    stamp.Region
 	node    Node
@@ -114,8 +117,11 @@ type Counts struct {
 
 // Init readies a Feed.
 func (f *Feed) Init(env *nodeview.View, node Node, g *gateway.Gateway, r *rand.Rand) {
-	*f = Feed{env: env, home: env.Self.Region(), node: node, gateway: g, rand: r, named: map[streamName]*stream{}, following: map[uint64]*follower{}}
+	*f = Feed{Room: f.Room, env: env, home: env.Self.Region(), node: node, gateway: g, rand: r, named: map[streamName]*stream{}, following: map[uint64]*follower{}}
 }
+
+// Bytes returns about how much memory it has in use.
+func (f *Feed) Bytes() int64 { return int64(f.logBytes + f.heldBytes + f.topics*topicBytes) }
 
 // Counts returns the metrics.
 func (f *Feed) Counts() Counts {

@@ -20,7 +20,7 @@ var (
 // Its News begins with Begun, and ends with an Err unless it is dropped first.
 //
 // One of a key has every change that a read may lack which began after Listen, with the token that this returned.
-// One of a prefix has those after it has begun.
+// One of a prefix has every change that a plain read may lack which began after it had.
 type Interest struct {
 	wire.Topic
 	// Partial says that the keys or channels which the region holds will do, if it lacks some of the prefix's.
@@ -181,11 +181,14 @@ func (f *Feed) admitInterests() {
 
 func (in *Interest) begin() {
 	p := in.post
-	if in.begun = true; in.ofMessages() {
+	switch in.begun = true; {
+	case in.ofMessages():
 		p.channels++
-	}
-	if in.Prefix {
 		p.tell(News{Interest: in, Begun: true})
+	case in.Prefix: // the reads that follow must show the changes that it is not told of
+		past := p.log.upTo()
+		past.Merge(&in.seat.topic.since)
+		p.holdChange(heldNews{News: News{Interest: in, Begun: true}, view: &past.View, since: p.env.Mono})
 	}
 }
 

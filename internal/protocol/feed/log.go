@@ -30,11 +30,17 @@ func (l *log) add(changes *wire.Changes, now stamp.Time) *batch {
 	for _, ch := range b.List {
 		b.bytes += changeBytes + len(ch.Key) + len(ch.Message)
 	}
-	if b.upTo.Merge(&l.dropped); len(l.batches) > 0 {
-		b.upTo.Merge(&l.batches[len(l.batches)-1].upTo)
-	}
+	b.upTo.Merge(new(l.upTo()))
 	l.batches, l.bytes = append(l.batches, b), l.bytes+b.bytes
 	return b
+}
+
+// upTo covers all that it has had.
+func (l *log) upTo() wire.Position {
+	if len(l.batches) == 0 {
+		return l.dropped
+	}
+	return l.batches[len(l.batches)-1].upTo
 }
 
 // dropOldest returns the bytes that it has freed.

@@ -77,11 +77,22 @@ func (f *Feed) hold(in *Interest, changes *wire.Changes, ch *wire.KeyChange) {
 	}
 	var isMessage bool
 	if _, h.publisher, h.number, isMessage = keyspace.ParseMessageKey(ch.Key); isMessage {
-		f.messages, f.unsorted = append(f.messages, h), true
+		f.messages, f.unsorted, f.heldBytes = append(f.messages, h), true, f.heldBytes+h.bytes()
 	} else {
-		f.changes = append(f.changes, h)
+		f.holdChange(h)
 	}
-	f.heldBytes += eventBytes(ch, "")
+}
+
+func (f *Feed) holdChange(h heldNews) {
+	f.changes, f.heldBytes = append(f.changes, h), f.heldBytes+h.bytes()
+}
+
+func (h *heldNews) bytes() int {
+	const own = 100
+	if h.KeyChange == nil {
+		return own
+	}
+	return own + eventBytes(h.KeyChange, "")
 }
 
 func (f *Feed) isNews(ch *wire.KeyChange) bool {
@@ -124,7 +135,7 @@ func (f *Feed) releaseNews() {
 }
 
 func (f *Feed) release(h *heldNews) {
-	f.heldBytes -= eventBytes(h.KeyChange, "")
+	f.heldBytes -= h.bytes()
 	f.tell(h.News)
 }
 

@@ -215,7 +215,7 @@ func (s *stream) publish(changes *wire.Changes) {
 		})
 	}
 	// A log gives way only while it has more than its share.
-	for s.logBytes > maxLogBytes && s.log.bytes > maxLogBytes/len(s.streams) {
+	for most := int(min(s.Room, maxLogBytes)); s.logBytes > most && s.log.bytes > most/len(s.streams); {
 		s.logBytes -= s.log.dropOldest()
 	}
 	s.wake()

@@ -43,6 +43,8 @@ const (
 
 	// maxLogBytes and maxTopics bound all the streams of a node.
 	maxLogBytes, maxTopics = 32 << 20, 1 << 19
+	// topicBytes is about the memory of a topic, with its place in the indexes and one reader.
+	topicBytes = 600
 	// maxQueuedBytes is the backlog on a link at which a session is ended. Its follower resumes elsewhere.
 	maxQueuedBytes = 8 << 20
 	// topicsTogether bounds a Follow.

@@ -26,7 +26,6 @@ type Node struct {
 
 	reader    wire.Reader
 	finisher  finisher
-	feed      feed.Feed
 	gathering gathering
 	localReads
 	usualFrames
@@ -41,6 +40,7 @@ type core struct {
 	clock clock.Clock
 	// gateway runs the calls of the node's own clients.
 	gateway *gateway.Gateway
+	feed    feed.Feed
 	// replicaOf is indexed by shard; replicas lists those that exist, in shard order.
 	replicaOf []*replica.Replica
 	replicas  []*replica.Replica

@@ -111,6 +111,8 @@ const (
 	// logShare is what logs may take without borrowing, and unsettledShare is for
 	// entries that wait for a stalled cut.
 	logShare, unsettledShare = 10, 4
+	// feedShare is the most for the feed's logs.
+	feedShare = 4
 	// From crammedShare of unsettled entries, they spill even while the cut moves.
 	crammedShare = 15
 	// Writers wait from brimShare of everything together. A node that evicts stays

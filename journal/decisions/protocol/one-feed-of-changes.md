@@ -106,7 +106,7 @@ In one run, 2,000 Go watchers of a prefix lost their node to a kill, with three 
 
 ## What can stand on it
 
-None of these is built.
+[Channels and tracking](channels-and-tracking.md) and [the cache in the process](../clients/a-local-cache-that-respects-tokens.md) have since been built. These were the sketches.
 
 - **A cache in the process.** Serve a copy if the last cursor covers the session's token, and the copy has not expired. It needs progress every 10 ms, so `Follow` should carry the beat that its follower wants. A session that has just written is not covered until the floor passes that write, so measure the share of hits first.
 - **`CLIENT TRACKING`.** A node adds each key that a connection reads to its stream of that shard, and `BCAST` is a prefix. The read must wait for the topic, or be followed by an invalidation if the topic's `since` is beyond its view. A gap invalidates everything. A watch must then be able to gain and lose topics, and share a connection with replies.

@@ -5,6 +5,9 @@ const (
 	feedSource = "protocol/feed/source.go"
 	follower   = "protocol/feed/follower.go"
 	feedWatch  = "protocol/feed/watch.go"
+	interest   = "protocol/feed/interest.go"
+	news       = "protocol/feed/news.go"
+	copyRules  = "shared/token/copies.go"
 )
 
 // feedMutants are flaws in what watchers are told.
@@ -31,4 +34,25 @@ var feedMutants = []mutant{
 	{"resumesWithoutReplay", feedWatch, "missed, ok := w.missed()", "missed, ok := w.missed(); missed = nil"},
 	{"firstCursorUnserved", feedWatch, "if w.at = w.reached(); !ok {", "if !ok {"},
 	{"anyErasEvents", feedWatch, "return c.Era != f.era", "return false"},
+}
+
+// listenerMutants are flaws in messages, invalidations and local copies.
+var listenerMutants = []mutant{
+	{"messagesUnannounced", news, "f.gateway.ShowEverywhere(*h.view) && ", ""},
+	{"changesUnannounced", news, " && f.gateway.ShowEverywhere(*f.changes[n].view)", ""},
+	{"messagesByOneStream", news, " && f.reaches(&reached, *h.view)", " && reached[0] >= 0"},
+	{"messagesUnsorted", news, "if f.unsorted {", "if false {"},
+	{"messagesOvertake", news, "if !due || blocked[h.publisher] {", "if !due {"},
+	{"messagesRepeat", news, "if met || metEarlier {", "if false && (met || metEarlier) {"},
+	{"lateMessagesLapse", interest, "p.channels > 0 && is[r] > was[r]", "false && is[r] > was[r]"},
+	{"stallUnnoticed", interest, "f.env.TickDueAt-p.movedAt > stalledAfter", "false"},
+	{"interestsGapIgnored", interest, "lacks(*topic) { in.end(errMissed) }", "lacks(*topic) {}"},
+	{"begunBeforeReady", interest, "case !in.seat.topic.ready:", "case !in.seat.topic.ready && !in.Prefix:"},
+	{"prefixBeginsUnannounced", interest, "view: &past.View", "view: new(stamp.Vector)"},
+	{"trackedFromLater", interest, "case !in.Prefix && !in.from.Covers(&in.seat.topic.since):", "case false:"},
+	{"trackedOnceBegun", interest, "if in.begun || !in.Prefix {", "if in.begun {"},
+	{"trackedReadsLag", interest, "reads := f.gateway.TokenAt(from.View)", "reads := f.gateway.TokenAt(stamp.Vector{})"},
+	{"copiesOfAnySession", copyRules, " || !t.Cut.Covers(&session.Cut)", ""},
+	{"copiesBeforeOwnWrite", copyRules, " || w.Tag == TagOf(hash)", ""},
+	{"copiesOfLaterStates", copyRules, "t.sameHistory(copied) && t.Cut.Covers(&copied.Cut)", "t.sameHistory(copied)"},
 }

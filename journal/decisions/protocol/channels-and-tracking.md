@@ -1,0 +1,44 @@
+# A message is a write, and a poll shows its past first
+
+- About: how `PUBLISH`, `SUBSCRIBE` and `CLIENT TRACKING` stand on the feed, with no message ahead of its data
+- State: current
+- Test: `TestWatchersInSchedules`, `TestLibrariesThatListen`
+
+Nine libraries that react to changes failed their trials: Socket.IO's two adapters, graphql-redis-subscriptions, BentoCache, Celery's results, the local caches of node-redis and rueidis, rueidisaside and rueidislock. A bus beside the cache would pass those trials and be wrong: a listener in Europe that read 45 ms after a change got the old fare 35 times in 40. All nine now pass unchanged, and all but Celery across two regions. They stand on [the feed](one-feed-of-changes.md).
+
+## What a message is
+
+| option | for | against |
+| --- | --- | --- |
+| A frame of its own between nodes, held until the floor covers its token | No storage, and the least delay. | A second path between regions, with its own detours, repairs and gaps. `MULTI` could not join it to a write. |
+| One reserved key for each publisher, read from the log | Few keys. | Backlogs and hot keys skip replaced versions, so messages would vanish in silence. |
+| A reserved key for each message | Listings, eviction and homes pass it over already. | Reserved keys have their own rules in reads, expiry and scopes, and no marks. |
+| **An ordinary key for each message, under a hidden prefix** | It takes the paths that the simulator knows, atomic writes too. | Five places must pass it over. It costs a write in every region, and memory for 10 s. |
+
+Only the last was built. A channel's keys share a hash tag, so a subscription follows one shard and needs no hub. The first sketch gave each publisher a tag, for order, which would have sent every subscription through the three hubs.
+
+A script's `PUBLISH` was first meant to be a result of its batch. But results become visible with their receipts, a channel may be of another scope than the script's keys, and the decider knows no grants. So the script only puts the message in its reply, and the asking node writes it next. A node that dies in between loses it, with no listener closed. `WP.DO` refuses to publish, since a retry would publish again.
+
+## Order, and once
+
+The source reads a message as it reads any key, so a batch may be read late, twice, or from another replica. The listener's node therefore holds each message until all its streams of messages have passed the view that read it. Every earlier message of that publisher is in that view, and so has arrived. It sorts them by version, and remembers what it has delivered.
+
+- Releasing the longest ready prefix of all messages was the first idea. A far region's messages have older versions, so under steady traffic they would have held local ones to their own delay. A message now waits only for its own publisher's.
+- Positions moved every 50 ms. A reader now asks for 8 ms, for a second at a time, so an idle subscription costs what it did. A node with over 16 streams of messages does not ask, since it would talk to every shard at every other tick.
+- A partition may outlast a message. A position that moves on from over 8 s ago closes the listeners.
+
+## A plain read on any connection
+
+The feed's sketch had every report carry its sender's cut. That would have cost the main job bytes in each report. The [poll that hands a lock over](../../../internal/protocol/gateway/handover.go) already announces a past to two replicas of every shard, so news waits for one. A node has one under way at a time, and an aggregator shares it among nodes. One region needs none. The price is that, with several regions, one dead group stops every message in its region. Without the poll the simulator found a plain read that missed its message's past in its 48th schedule.
+
+## Tracking
+
+Waiting for a key's topic before its read would be simplest, and would add 5 to 10 ms to every miss of a local cache. So the read goes at once, with the node's floor for a token, and the key is followed from that view. If the source cannot go back so far, the key is invalidated. For this region's writes that view is the node's clock less 25 ms, so a greater skew within a region could lose an invalidation. The token could have carried that time too, but would then get `LOST` just after an outage.
+
+A push must not pass the reply that it is about, so a connection's pushes wait while it has input in hand.
+
+`NOLOOP` goes by versions, and a node does not learn that of a decision. Suppressing whatever the decision's token covers was considered: it would hide another caller's change in the same batch.
+
+## Figures
+
+They are being measured.
