@@ -1,10 +1,13 @@
 package link
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+)
 
 func TestALinkWhoseAnswersKeepComingLateIsNotSuspected(t *testing.T) {
 	const late = 2 * suspectAfter
-	m, p := new(Mesh), new(peer)
+	m, p := new(Mesh), &peer{stirred: new(atomic.Bool)}
 	p.conn = &connection{peer: p, answered: true}
 	for answers, graced := range []bool{false, false, true, true} {
 		if grace := p.grace(m.sweeps()); grace > 0 != graced {
