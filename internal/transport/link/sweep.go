@@ -3,11 +3,11 @@ package link
 import (
 	"encoding/binary"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -25,7 +25,6 @@ func (c *connection) sent(now sweeps, needsAnswer bool) {
 	c.owed.Store(0)
 	if needsAnswer {
 		c.asked.CompareAndSwap(0, int64(now))
-		c.peer.stirred.Store(true)
 	}
 }
 
@@ -56,13 +55,8 @@ func (m *Mesh) sweep() {
 	var signalled []*connection
 	m.owner.Lock()
 	now := sweeps(m.now.Add(1))
-	all := now%sweepAllEvery == 0
-	for i := range m.listed {
-		if !all && !m.stirred(i).Load() {
-			continue
-		}
-		p := m.listed[i]
-		p.stirred.Store(false)
+	for i, p := range m.listed {
+		m.fetchAhead(i)
 		if c := p.conn; c != nil {
 			c.timeAnswer(now)
 			switch {
@@ -79,9 +73,6 @@ func (m *Mesh) sweep() {
 		} else if p.needed(now) && now >= p.nextDial && now >= p.connectedUntil {
 			m.dial(p)
 		}
-		if !p.calm(now) {
-			p.stirred.Store(true)
-		}
 	}
 	m.owner.Unlock()
 	for _, c := range signalled {
@@ -89,22 +80,16 @@ func (m *Mesh) sweep() {
 	}
 }
 
-// stirred returns the flag of the i-th peer. Links that a relay stands in for are idle, and cold at each
-// sweep. So most sweeps visit only those that have been used since they were last calm.
-func (m *Mesh) stirred(i int) *atomic.Bool {
-	const together = len(m.flags[0])
-	if i/together == len(m.flags) {
-		m.flags = append(m.flags, new([together]atomic.Bool))
+// fetchAhead fetches the peers after the i-th, and their connections. They are cold at each sweep.
+func (m *Mesh) fetchAhead(i int) {
+	const ahead = 4
+	if i+2*ahead < len(m.listed) {
+		p := m.listed[i+2*ahead]
+		prefetch.Head(p, &p.nextDial)
 	}
-	return &m.flags[i/together][i%together]
-}
-
-// calm reports whether nothing but a ping can become due.
-func (p *peer) calm(now sweeps) bool {
-	if c := p.conn; c != nil {
-		return c.asked.Load() == 0 && c.owed.Load() == 0
+	if i+ahead < len(m.listed) && m.listed[i+ahead].conn != nil {
+		prefetch.Value(m.listed[i+ahead].conn)
 	}
-	return !p.needed(now)
 }
 
 // suspects reports whether a link's connection should be raced by a new one. If the peer's

@@ -1,13 +1,10 @@
 package link
 
-import (
-	"sync/atomic"
-	"testing"
-)
+import "testing"
 
 func TestALinkWhoseAnswersKeepComingLateIsNotSuspected(t *testing.T) {
 	const late = 2 * suspectAfter
-	m, p := new(Mesh), &peer{stirred: new(atomic.Bool)}
+	m, p := new(Mesh), new(peer)
 	p.conn = &connection{peer: p, answered: true}
 	for answers, graced := range []bool{false, false, true, true} {
 		if grace := p.grace(m.sweeps()); grace > 0 != graced {

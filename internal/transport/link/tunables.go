@@ -36,8 +36,6 @@ const (
 	suspectAfter = sweeps(450 * time.Millisecond / sweepEvery)
 	dropAfter    = sweeps(3 * time.Second / sweepEvery)
 	pingEvery    = sweeps(10 * time.Second / sweepEvery)
-	// sweepAllEvery is how often a sweep looks for idle links that are due a ping.
-	sweepAllEvery = pingEvery / 10
 )
 
 // Backlogs.
