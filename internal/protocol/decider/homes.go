@@ -1,7 +1,6 @@
 package decider
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -250,8 +249,8 @@ func (d *Decider) inherit(r stamp.Region, epoch uint64, b *batch) bool {
 	if last.Time > b.Time || !d.Replica.Reflects(&past) || !d.catchUp(r, &last.Succession, holdsAll) {
 		return false
 	}
-	if left.epoch == math.MaxUint64 {
-		b.finishPages(d.unfinishedPages(new(wire.DecodeProposal(bytes.Clone(d.Replica.Highest(ProposalKeys[r]).Value)))))
+	if left.epoch == math.MaxUint64 && !d.finishedPagesOf(r) {
+		return false
 	}
 	d.turn.estate.legacies[r] = left
 	d.turn.estate.past.Merge(&past)

@@ -95,6 +95,15 @@ func (d *Decider) unfinishedPages(last *wire.Proposal) (pages []wire.KeyRecord) 
 	return pages
 }
 
+// finishedPagesOf reports whether a region that is written off has left none. Otherwise the next batch begins with them, since they may fill it.
+func (d *Decider) finishedPagesOf(r stamp.Region) bool {
+	if t := &d.turn; t.finished&(1<<r) == 0 && len(t.unfinished) == 0 {
+		last := wire.DecodeProposal(bytes.Clone(d.Replica.Highest(ProposalKeys[r]).Value))
+		t.unfinished, t.finished = d.unfinishedPages(&last), t.finished|1<<r
+	}
+	return len(d.turn.unfinished) == 0
+}
+
 // finishPages has the batch write such pages again.
 func (b *batch) finishPages(pages []wire.KeyRecord) {
 	for _, page := range pages {

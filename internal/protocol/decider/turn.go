@@ -38,6 +38,8 @@ type turn struct {
 	// before covers all that earlier turns have published, and unfinished has the pages that a loss has kept them from publishing.
 	before     stamp.Vector
 	unfinished []wire.KeyRecord
+	// finished has a bit for each region whose own it has looked for.
+	finished uint8
 }
 
 func (d *Decider) claim(highest stamp.Version) {

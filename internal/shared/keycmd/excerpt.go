@@ -43,7 +43,9 @@ func (r *Runner) Excerpts(trials []byte, keys [][]byte, states []State, now stam
 			if x.short = x.short || work > maxWork; x.short {
 				break
 			}
-			if reply, _, _ = r.Run(reply[:0], call, states[i]); r.Torn() && !x.short {
+			r.trying = !HasScript(call.Command)
+			reply, _, _ = r.Run(reply[:0], call, states[i])
+			if r.trying = false; r.Torn() && !x.short {
 				return nil, false
 			}
 			work += r.work

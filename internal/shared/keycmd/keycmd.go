@@ -141,6 +141,8 @@ type Runner struct {
 	pager  pager
 	// building says that a value in one piece may be as long as a large collection.
 	building bool
+	// trying says that nobody reads the reply, so it need list no entries.
+	trying bool
 	// sources has the call's different scripts, and preparing is the work to compile them and set them up.
 	sources   [][]byte
 	preparing int

@@ -26,6 +26,9 @@ func scan(t Type) handler {
 		}
 		o, err := parseScanOptions(t, args[1:])
 		c, cursor := r.step(t, cursor, o.count)
+		if r.trying {
+			return nil
+		}
 		if err == nil && o.pattern != nil {
 			c, err = r.matching(c, o.pattern)
 		}

@@ -183,6 +183,9 @@ func popScored(from end) handler {
 }
 
 func (r *Runner) replyScored(c collection, backward bool) error {
+	if r.trying {
+		return nil
+	}
 	r.work += c.n * workPerArg // for printing the scores
 	r.out = r.out.header(kindPairs, c.n)
 	for member, value := range c.inOrder(backward) {

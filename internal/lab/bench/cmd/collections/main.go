@@ -5,8 +5,10 @@ package main
 import (
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,6 +25,7 @@ var (
 	only     = flag.String("only", "", "time only the uses whose names begin so")
 	callers  = flag.Int("callers", 16, "how many there are")
 	wait     = flag.Bool("wait", false, "send WAIT 1 0 with each change, for Valkey")
+	watch    = flag.Bool("watch", false, "only read another key of Waypoint's until the input ends, and print the longest wait")
 	duration = flag.Duration("duration", 2*time.Second, "how long to time each use")
 )
 
@@ -46,6 +49,10 @@ var uses = []use{
 func main() {
 	if flag.Parse(); *addr == "" {
 		log.Fatal("give -addr")
+	}
+	if *watch {
+		fmt.Println(longestWait().Round(100 * time.Microsecond))
+		return
 	}
 	for _, u := range uses {
 		if !strings.HasPrefix(u.name, *only) {
@@ -136,4 +143,19 @@ func (u use) rate(key string, size int) float64 {
 	}
 	running.Wait()
 	return float64(calls.Load()) / time.Since(began).Seconds()
+}
+
+// longestWait tells how long the node was held.
+func longestWait() (longest time.Duration) {
+	var ended atomic.Bool
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // an error ends it too
+		ended.Store(true)
+	}()
+	for c := dial(); !ended.Load(); time.Sleep(200 * time.Microsecond) {
+		began := time.Now()
+		do(c, []string{"WP.GET", "collections:other", "new"})
+		longest = max(longest, time.Since(began))
+	}
+	return longest
 }
