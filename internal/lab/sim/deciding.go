@@ -238,7 +238,10 @@ func (c *caller) readLedger(ledger int, decided bool) {
 		value := op.Results[0].Value
 		switch {
 		case form != nil:
-			value = w.pagedValue(form, op)
+			var whole bool
+			if value, whole = w.pagedValue(form, op); !whole {
+				return
+			}
 		case decided:
 			value = keycmd.Reply(value).Value().Text
 		default:

@@ -66,7 +66,10 @@ func TestPagesShowWithTheirHeadAtEveryView(t *testing.T) {
 				for i, read := range reads {
 					if read.Err != nil && i < len(reads)/2 {
 						w.failf("refused: a read in the home, at %v: %v", read.Token.Cut, read.Err)
-					} else if read.Err == nil && len(w.pagedValue(form, read))/oracle.TagBytes == round && read.Exact != nil {
+					} else if read.Err != nil {
+						continue
+					}
+					if value, _ := w.pagedValue(form, read); len(value)/oracle.TagBytes == round && read.Exact != nil {
 						exact++
 					}
 				}

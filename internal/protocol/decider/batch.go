@@ -185,7 +185,7 @@ func (d *Decider) run(c *call, own *cell, b *batch) (taken bool) {
 	var pages []keycmd.Page
 	if c.reply = c.reply[:0]; holds {
 		d.running = running{call: c, batch: b}
-		d.call.Key, d.call.Command, d.call.Now = c.key(), c.command(), b.Time
+		d.call.Key, d.call.Command, d.call.Now, d.call.LostAt = c.key(), c.command(), b.Time, d.lastLoss(b)
 		reply, _, _ := d.Commands.Run(c.reply, d.call, own.state)
 		if b.work += d.Commands.Work() + d.Commands.Preparing(); d.running.stopped {
 			return d.running.taken

@@ -40,6 +40,15 @@ func (d *Decider) newCollection() uint64 {
 	return keyspace.Hash(seed)
 }
 
+// lastLoss is a keycmd.Call's LostAt. It counts those of earlier homes.
+func (d *Decider) lastLoss(b *batch) stamp.Time {
+	at := b.LostAt
+	for i := range d.turn.estate.legacies {
+		at = max(at, d.turn.estate.legacies[i].lostAt, d.turn.estate.legacies[i].goneAt)
+	}
+	return at
+}
+
 // addPages has the batch write those of a call.
 func (b *batch) addPages(pages []keycmd.Page) {
 	for _, page := range pages {

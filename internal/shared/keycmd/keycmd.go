@@ -101,6 +101,8 @@ type Call struct {
 	Page func(keyspace.PageName) []byte
 	// NewCollection returns a name that no collection of the shard has had. If it is nil, none becomes large.
 	NewCollection func() uint64
+	// LostAt is when the shard last lost writes, or went back to a backup. It is zero if it never has.
+	LostAt stamp.Time
 }
 
 // These read as Redis's do, because clients and their users look for the words.

@@ -25,6 +25,8 @@ type head struct {
 	entries, bytes uint64
 	// A root is zero if it has no such tree.
 	namedRoot, rankedRoot uint64
+	// After its shard's last loss, its revision has leapt from one number to another. A page with one in between is of a history that was given up.
+	leaptFrom, leaptTo uint64
 }
 
 // maxEntries is more than MaxCollectionBytes can hold.
@@ -63,7 +65,7 @@ func SameCollection(a, b []byte) bool {
 
 func readHead(value []byte) (h head, excerpt []byte) {
 	h.id, _ = keyspace.HeadOf(value)
-	excerpt, _ = readNumbers(value[keyspace.HeadPrefixBytes:], &h.revision, &h.pages, &h.entries, &h.bytes, &h.namedRoot, &h.rankedRoot)
+	excerpt, _ = readNumbers(value[keyspace.HeadPrefixBytes:], &h.revision, &h.pages, &h.entries, &h.bytes, &h.namedRoot, &h.rankedRoot, &h.leaptFrom, &h.leaptTo)
 	h.entries, h.bytes = min(h.entries, maxEntries), min(h.bytes, maxEntries)
 	return h, excerpt
 }
@@ -97,7 +99,12 @@ func (r *Runner) spread(c collection) {
 }
 
 func (h *head) appendTo(dst []byte) []byte {
-	return appendNumbers(keyspace.AppendHead(dst, h.id), h.revision, h.pages, h.entries, h.bytes, h.namedRoot, h.rankedRoot)
+	return appendNumbers(keyspace.AppendHead(dst, h.id), h.revision, h.pages, h.entries, h.bytes, h.namedRoot, h.rankedRoot, h.leaptFrom, h.leaptTo)
+}
+
+// mayOwn reports whether a page of some revision may be its own.
+func (h *head) mayOwn(revision uint64) bool {
+	return revision <= h.revision && (revision <= h.leaptFrom || revision >= h.leaptTo)
 }
 
 func (p *paged) storeHead() {
@@ -109,6 +116,9 @@ func (p *paged) storeHead() {
 
 // change has the pages that a function writes make up the next revision.
 func (p *paged) change(write func()) {
+	if lostAt := uint64(p.call.LostAt); lostAt > p.revision {
+		p.leaptFrom, p.leaptTo, p.revision = p.revision, lostAt, lostAt
+	}
 	p.revision++
 	switch write(); {
 	case p.entries == 0:
@@ -138,6 +148,9 @@ func (p *paged) whole() collection {
 		return p.slice(0, p.size())
 	}
 	all, _ := p.scan(0, p.size()+1, MaxValueBytes+1)
+	if all.n != p.size() {
+		p.breakWith(ErrTorn)
+	}
 	return all
 }
 

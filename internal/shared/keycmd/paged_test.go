@@ -12,14 +12,16 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // largeKey is one key with the pages of its shard.
 type largeKey struct {
 	Runner
-	state State
-	pages map[keyspace.PageName][]byte
-	names uint64
+	state  State
+	pages  map[keyspace.PageName][]byte
+	names  uint64
+	lostAt stamp.Time
 }
 
 func newLargeKey(sizes Sizes) *largeKey {
@@ -29,7 +31,7 @@ func newLargeKey(sizes Sizes) *largeKey {
 func (k *largeKey) page(name keyspace.PageName) []byte { return k.pages[name] }
 
 func (k *largeKey) do(words ...string) resp.Value {
-	call := Call{Key: []byte("k"), Command: Command(words...), Now: 1, Page: k.page, NewCollection: func() uint64 { k.names++; return k.names }}
+	call := Call{Key: []byte("k"), Command: Command(words...), Now: 1, LostAt: k.lostAt, Page: k.page, NewCollection: func() uint64 { k.names++; return k.names }}
 	reply, next, _ := k.Run(nil, call, k.state)
 	for _, page := range k.Pages() {
 		if k.pages[page.Name] = page.Bytes; page.Bytes == nil {
@@ -285,6 +287,25 @@ func TestAPageFromAfterItsHeadOrAMissingOneIsNeverShown(t *testing.T) {
 	}
 }
 
+// A region that goes on from a backup may later be sent the pages that it had written after that.
+func TestPagesOfAHistoryThatWasGivenUpAreNeverShown(t *testing.T) {
+	k := newLargeKey(TinySizes)
+	fill(k, "HSET", 50)
+	backup, backupPages := k.state, maps.Clone(k.pages)
+	k.do("HSET", "m000000000007", "given up")
+	stray := k.Pages()[0]
+	k.state, k.pages, k.lostAt = backup, backupPages, 1000
+	for range 3 {
+		k.do("HINCRBY", "other", "1")
+	}
+	if got := k.do("HGET", "m000000000007"); string(got.Text) != "B0000000" {
+		t.Errorf("the backup's field is %q", got.Text)
+	}
+	if k.pages[stray.Name] = stray.Bytes; string(k.do("HGET", "m000000000007").Text) != ErrTorn.Error() {
+		t.Error("the stray page was shown")
+	}
+}
+
 func TestTheStoredFormsOfHeadsAndPagesNeverChange(t *testing.T) {
 	k := newLargeKey(Sizes{Large: 4, Page: 4, Whole: 4, Many: 8})
 	k.do("RPUSH", "a", "b", "c")
@@ -293,7 +314,7 @@ func TestTheStoredFormsOfHeadsAndPagesNeverChange(t *testing.T) {
 		got += fmt.Sprintf(" %x=%x", page.Name.AppendKey(nil)[len(keyspace.ReservedPrefix):], page.Bytes)
 	}
 	const key = " 6700000000000000010000000000"
-	if want := "000000000000000001010303060003" + key + "01=00010201610162" + key + "02=0001010163" + key + "03=0101020002010200020201"; got != want {
+	if want := "0000000000000000010103030600030000" + key + "01=00010201610162" + key + "02=0001010163" + key + "03=0101020002010200020201"; got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }

@@ -39,7 +39,7 @@ const (
 )
 
 var (
-	// ErrTorn is the reply to a command that lacks a page, or finds one from after its head.
+	// ErrTorn is the reply to a command that lacks a page, or finds one that is not its head's.
 	ErrTorn = errors.New("ERR part of this collection was destroyed by failures beyond the promise; delete it")
 
 	errManyEntries     = errors.New("ERR the command would visit too much of a large collection; nothing was changed. Give it fewer entries at once")

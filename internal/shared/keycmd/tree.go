@@ -86,7 +86,7 @@ func (t *tree) load(number, level uint64) node {
 	var revision, count uint64
 	n := node{collection: collection{of: t.leaves}, number: number}
 	body, ok := readNumbers(t.readPage(keyspace.PageName{Collection: t.id, Number: number}), &n.level, &revision, &count)
-	if !ok || n.level >= anyLevel || level != anyLevel && n.level != level || revision > t.revision || count == 0 || count > uint64(len(body)) {
+	if !ok || n.level >= anyLevel || level != anyLevel && n.level != level || !t.mayOwn(revision) || count == 0 || count > uint64(len(body)) {
 		t.breakWith(ErrTorn)
 		return node{collection: n.collection}
 	}

@@ -36,6 +36,12 @@ A head names its batch, as [a result of several keys](../protocol/several-keys-o
 
 A loss can keep a head without the rest of its batch. The proposal has the rest, and a published head proves that it was chosen. So the next decider writes those pages again, and until then readers of a retired region's batch take them from its proposal.
 
+### Two histories
+
+Pages that keep their names have one weakness, which 2 of 870 simulated disasters showed. A region is restored from a backup, goes on while it is cut off, and is then sent what it had written after the backup. A small value is then that of one history, but a large one has pages of both.
+
+So a collection's revision leaps to the time of its shard's last loss or restore, and the head names the gap. A page from the other history is then refused, whichever head wins. The collection stays damaged until it is deleted. If no node notices the restore, there is no leap, and one of 1,989 disasters showed a mixture. The simulator does not judge such runs' collections, as it does not judge their other decisions. Only a revision in each link would always tell, and that takes the whole path for each change.
+
 ## Reads
 
 Reading commands ran on the entry node, on the whole value. On a node with a replica they now read pages in place. Any other node reads again, and sends its commands. The replica runs them only to see which pages they touch, and appends those to the head. The node then runs them on that **excerpt**.

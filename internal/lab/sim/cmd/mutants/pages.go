@@ -18,7 +18,8 @@ var pageMutants = []mutant{
 	{"showAheadOfThePast", shownPages, "rd.early = rd.awaits(past) || rd.early", "_ = past"},
 	{"exportLaterPages", shownPages, "gone || view != &rd.View", "gone"},
 	{"showAGoneRegionsHalf", shownPages, "!head.gone {", "true {"},
+	{"mixTwoHistories", "shared/keycmd/paged.go", "lostAt > p.revision {", "false {"},
 	{"dropWithoutWaiting", orphans, "c.foundAt < arrived && budget > 0", "budget > 0"},
-	{"forgetKeptCollections", "storage/mvcc/keep.go", "s.collections.resume(k.Collections)", ""},
+	{"forgetKeptCollections", "storage/mvcc/keep.go", "s.collections.resume(k.Collections)", "s.collections.resume(nil)"},
 	{"keepOrphans", orphans, "c.listed = false\n", "\n"},
 }
