@@ -100,8 +100,7 @@ func TestListenersThatAreCutOffLoseTheirCopies(t *testing.T) {
 	})
 }
 
-// A tracked read may miss a change that has settled by the time that its key is followed.
-func TestListenersInvalidateWhatTheyBeganToFollowLate(t *testing.T) {
+func TestListenersInvalidateWhatChangedWhileTheirNodeWasPaused(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		a := w.addAudience(m, nil, nil)

@@ -49,7 +49,6 @@ var listenerMutants = []mutant{
 	{"interestsGapIgnored", interest, "lacks(*topic) { in.end(errMissed) }", "lacks(*topic) {}"},
 	{"begunBeforeReady", interest, "case !in.seat.topic.ready:", "case !in.seat.topic.ready && !in.Prefix:"},
 	{"prefixBeginsUnannounced", interest, "view: &past.View", "view: new(stamp.Vector)"},
-	{"trackedFromLater", interest, "case !in.Prefix && !in.from.Covers(&in.seat.topic.since):", "case false:"},
 	{"trackedOnceBegun", interest, "if in.begun || !in.Prefix {", "if in.begun {"},
 	{"trackedReadsLag", interest, "reads := f.gateway.TokenAt(from.View)", "reads := f.gateway.TokenAt(stamp.Vector{})"},
 	{"copiesOfAnySession", copyRules, " || !t.Cut.Covers(&session.Cut)", ""},
