@@ -23,12 +23,14 @@ type Fake struct {
 
 	mu    sync.Mutex
 	model model
+	// changed is closed and replaced whenever a key may have changed.
+	changed chan struct{}
 }
 
 // New returns an empty Fake, which is closed when the test ends.
 func New(t testing.TB) *Fake {
 	t.Helper()
-	f := &Fake{model: model{
+	f := &Fake{changed: make(chan struct{}), model: model{
 		pasts: map[string]past{}, delivered: map[string]past{}, receipts: map[[2]string]receipt{},
 		scripts: clientsScripts(), began: stamp.Time(time.Now().UnixMilli()) * stamp.Millisecond,
 	}}
@@ -53,6 +55,7 @@ func (f *Fake) Advance(d time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.model.now += d
+	f.wakeWatches()
 }
 
 func (f *Fake) connect(context.Context, string, string) (net.Conn, error) {
@@ -72,8 +75,13 @@ func (f *Fake) serve(conn net.Conn) {
 		for i, word := range command.Elems {
 			words[i] = string(word.Text)
 		}
+		if words[0] == "WP.WATCH" {
+			f.serveWatch(conn, words[2:])
+			return
+		}
 		f.mu.Lock()
 		reply, err := f.model.answer(words[0], words[1:])
+		f.wakeWatches()
 		f.mu.Unlock()
 		if err != nil {
 			reply = resp.AppendError(nil, err.Error())

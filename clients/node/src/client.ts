@@ -267,7 +267,6 @@ export class Client extends Decisions {
   }
 
   async *#watch(session: Session, options: WatchOptions): AsyncGenerator<WatchEvent, void> {
-    if (!this.region.watch) throw new WaypointError("INVALID", "a fake has no watches");
     this.#noteUse(session);
     try {
       for await (const event of this.region.watch(options, () => this.#merger.join(session.tokens()))) {

@@ -1,4 +1,5 @@
 import { randomBytes } from "node:crypto";
+import { EventEmitter, once } from "node:events";
 import { isDeepStrictEqual } from "node:util";
 import { bypassedKeys } from "./bypass.js";
 import { bodyOf, isSealed, seal } from "./checksum.js";
@@ -13,6 +14,7 @@ import { MAX_CLUSTERS, openHomes } from "./home.js";
 import type { Backend, Options } from "./region.js";
 import type { Argument, Reply } from "./resp.js";
 import { clusterOf, EVERYWHERE, isMark, NEW } from "./token.js";
+import { checkTopics, type WatchEvent, type WatchOptions } from "./watch.js";
 
 /** Stands in for Lua. `call` runs a command on the script's key, which it omits. If that throws, the script's earlier writes stand. */
 export type Script = (call: (...command: Argument[]) => Reply, args: Argument[]) => Reply;
@@ -62,6 +64,7 @@ export class FakeClient extends Client {
   /** Lets time pass for TTLs. Nothing expires otherwise. */
   advance(ms: number): void {
     this.#model.elapsed += ms;
+    this.#model.changes.emit("any");
   }
 }
 
@@ -110,6 +113,8 @@ class Model implements Backend {
   /** What each decision answered, and the place of the last write of its key by then. */
   readonly #receipts = new Map<string, [reply: Reply, place: number]>();
   readonly scripts = new Map([[INCR_WITH_TTL, incrWithTtl]]);
+  /** Wakes the watches. */
+  readonly changes = new EventEmitter().setMaxListeners(0);
 
   get now(): number {
     return performance.timeOrigin + performance.now();
@@ -117,6 +122,42 @@ class Model implements Backend {
 
   close(): void {
     this.mark = undefined;
+    this.changes.emit("any");
+  }
+
+  /** Tells of each change at once, with a token that covers it. Sessions without that token see it only after `settle`. */
+  async *watch({ keys = [], prefix = "", from, signal }: WatchOptions): AsyncGenerator<WatchEvent, void> {
+    checkTopics(keys, prefix);
+    const wanted = (key: string) => (prefix ? key.startsWith(prefix) : keys.includes(key));
+    const everyWrite = () => (1n << BigInt(this.writes.length)) - 1n;
+    let cursor = from || this.#tokenOf(everyWrite());
+    let told = this.#changesBy(this.#pastOf(cursor), wanted);
+    if (!from) yield { kind: "reset", key: "", token: cursor, cursor };
+    for (;;) {
+      signal?.throwIfAborted();
+      if (!this.mark) throw new WaypointError("CLOSED", "the client is closed");
+      const [latest, next] = [this.#changesBy(everyWrite(), wanted), this.#tokenOf(everyWrite())];
+      const news = [...latest].filter(([key, change]) => !isDeepStrictEqual(told.get(key), change));
+      if (news.length === 0) {
+        await once(this.changes, "any", { signal }).catch(() => {}); // it throws the signal's own reason above
+        continue;
+      }
+      for (const [key, change] of news) yield { ...change, key, cursor };
+      [told, cursor] = [latest, next];
+      yield { kind: "progress", key: "", token: cursor, cursor };
+    }
+  }
+
+  /** The last change of each wanted key in a past. */
+  #changesBy(past: bigint, wanted: (key: string) => boolean): Map<string, Pick<WatchEvent, "kind" | "token">> {
+    const shown = (place: number) => has(past, place);
+    const changes = new Map<string, Pick<WatchEvent, "kind" | "token">>();
+    for (const [place, w] of this.writes.entries()) {
+      if (!wanted(w.key) || !shown(place) || w.losesTo?.some(shown)) continue;
+      const kind = !w.value && !w.collection ? "del" : w.expires > this.elapsed ? "set" : "expired";
+      changes.set(w.key, { kind, token: this.#tokenOf((w.past ?? 0n) | (1n << BigInt(place))) });
+    }
+    return changes;
   }
 
   /** Other fakes' parts of the token come back. */
@@ -125,6 +166,7 @@ class Model implements Backend {
     const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !body.startsWith(this.#header));
     const withOthers = (token: unknown) => [token, ...others.map(sealed)].join(".");
     const reply = this.#answerOnce(name, args);
+    this.changes.emit("any");
     return Array.isArray(reply) ? [withOthers(reply[0]), ...reply.slice(1)] : withOthers(reply);
   }
 

@@ -50,8 +50,7 @@ export interface Backend extends Issuer {
   deadline?(quick: boolean): number;
   /** A command that is part of a call under way is given that call's deadline. */
   run(name: string, args: Argument[], write?: Write, quick?: boolean, wait?: Wait, deadline?: number): Promise<unknown>;
-  /** A fake has none. */
-  watch?(options: WatchOptions, token: () => string): AsyncGenerator<WatchEvent, void>;
+  watch(options: WatchOptions, token: () => string): AsyncGenerator<WatchEvent, void>;
   close(): void;
 }
 

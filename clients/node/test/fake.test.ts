@@ -205,3 +205,27 @@ inSession("a message beats its own earlier decision, and is stale after another'
   await worker.del("hold", step(1));
   assert.equal(await worker.get("hold"), null);
 });
+
+inSession("in the fake, a watch's session alone sees what it hears", async () => {
+  const cache = new FakeClient({ ambient: true });
+  const next = async (events: ReturnType<typeof cache.watch>, want: string) => {
+    let event = (await events.next()).value!;
+    while (event.kind === "progress") event = (await events.next()).value!;
+    assert.equal(`${event.kind} ${event.key}`, want);
+    return event;
+  };
+  const events = cache.watch({ prefix: "fare:" });
+  await next(events, "reset ");
+  const heard = next(events, "set fare:1");
+  await new Session().run(() => cache.set("other", "1").then(() => cache.set("fare:1", "455", { ttlMs: 1000 })));
+  await heard;
+  assert.equal(String(await cache.get("fare:1")), "455");
+  assert.equal(await new Session().run(() => cache.get("fare:1")), null);
+  cache.advance(1000);
+  const { cursor } = await next(events, "expired fare:1");
+  await cache.del("fare:2");
+  await next(cache.watch({ keys: ["fare:1", "fare:2"], from: cursor }), "del fare:2");
+  const ended = events.next().then(() => next(events, "del fare:2")).then(() => next(events, "nothing"));
+  setImmediate(() => cache.close());
+  await assert.rejects(ended, { code: "CLOSED" });
+});

@@ -65,3 +65,21 @@ def test_message_beats_its_own_earlier_decision_and_is_stale_after_anothers(fake
         fake.client.set_if_absent("hold", "ada", write_id=MessageId(headers, step=0))
         fake.client.delete("hold", write_id=MessageId(headers, step=1))
         assert fake.client.get("hold") is None
+
+
+def test_in_the_fake_a_watchs_session_alone_sees_what_it_hears() -> None:
+    fake = Fake()
+    cache = fake.client
+    events = (event for event in cache.watch(prefix="fare:") if event.kind != "progress")
+    assert next(events).kind == "reset"
+    with Session():
+        cache.set("other", "1")
+        cache.set("fare:1", "455", ttl=60)
+    assert (next(events).key, cache.get("fare:1"), cache.get("other")) == ("fare:1", b"455", b"1")
+    with Session():
+        assert cache.get("fare:1") is None
+    fake.advance(60)
+    ended = next(events)
+    cache.delete("fare:2")
+    resumed = next(e for e in cache.watch(["fare:1", "fare:2"], cursor=ended.cursor) if e.kind != "progress")
+    assert (ended.kind, resumed.kind, resumed.key) == ("expired", "del", "fare:2")

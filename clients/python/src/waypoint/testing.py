@@ -176,6 +176,39 @@ class _Model:
                 replies.append(refusal)
         return replies
 
+    def watch(self, topics: Sequence[Word], cursor: str | None) -> Callable[[], list[Any]]:
+        """Tells of each change at once, with a token that covers it. Other sessions see it only after `settle`."""
+        begins = self._past(cursor) if cursor else None
+        told: dict[Word, list[Any]] | None = None
+
+        def poll() -> list[Any]:
+            nonlocal told
+            with self._lock:
+                every, events = (1 << len(self.writes)) - 1, []
+                if told is None:
+                    first = every if begins is None else begins
+                    told, events = self._changes(topics, first), [[b"progress", self._token(first)]]
+                latest = self._changes(topics, every)
+                if news := [change for key, change in latest.items() if told.get(key) != change]:
+                    events += [*news, [b"progress", self._token(every)]]
+                told = latest
+                return events
+
+        return poll
+
+    def _changes(self, topics: Sequence[Word], past: int) -> dict[Word, list[Any]]:
+        """The last change of each watched key in a past."""
+        form, *names = topics
+        changes: dict[Word, list[Any]] = {}
+        for place, w in enumerate(self.writes):
+            assert isinstance(w.key, bytes) and isinstance(names[0], bytes)
+            wanted = w.key.startswith(names[0]) if form == "PREFIX" else w.key in names
+            if wanted and past >> place & 1 and not w.loses_to & past:
+                gone = w.value is None and w.collection is None
+                kind = b"del" if gone else b"set" if w.expires > self.elapsed else b"expired"
+                changes[w.key] = [b"change", w.key, kind, self._token(w.past | 1 << place)]
+        return changes
+
     async def now(self) -> float:
         return time.time() + self._slept
 
