@@ -113,7 +113,7 @@ func (w *watch) run(ctx context.Context, opts *WatchOptions) (err error) {
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
 	for s := w.after(nil); ; {
-		err := w.follow(ctx, s.addr)
+		err := w.follow(ctx, s)
 		refusal, _ := errors.AsType[*ServerError](err)
 		switch {
 		case errors.Is(err, errLoopEnded):
@@ -154,8 +154,8 @@ func (w *watch) after(failed *server) *server {
 }
 
 // follow yields one server's events, and returns what has ended them.
-func (w *watch) follow(ctx context.Context, addr string) error {
-	opts := &w.client.opts
+func (w *watch) follow(ctx context.Context, s *server) error {
+	opts, addr := &w.client.opts, s.addr
 	unavailable := func(err error) error { return fmt.Errorf("%w: %s: %s", ErrUnavailable, addr, err.Error()) }
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	raw, err := opts.DialContext(dialling, "tcp", addr)
@@ -176,6 +176,8 @@ func (w *watch) follow(ctx context.Context, addr string) error {
 			return unavailable(err)
 		case v.Kind == resp.Error:
 			return newServerError(addr, v.Text)
+		case !slices.Contains(w.client.routes.Load().servers, s): // as when a nearer region has come back
+			return unavailable(errors.New("it is no longer of the client's region"))
 		case len(v.Elems) > 0: // the others answer the greeting
 			socket.patience = watchSilence
 			if err := w.tell(v.Elems); err != nil {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -145,5 +147,37 @@ func TestLocalCopiesKeepToTheirMemory(t *testing.T) {
 				t.Errorf("it took %+v", local)
 			}
 		}
+	})
+}
+
+func TestAWatchComesHomeWithItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, backAt := startVirtual(t), time.Now().Add(5*time.Second)
+		cache := testutil.Must(client.Dial(t.Context(), client.Options{
+			Addrs: []string{"region-0.test:1", "region-1.test:1"}, Local: client.Local{Prefixes: []string{"fare:"}},
+			DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if strings.HasPrefix(addr, "region-0") && time.Now().Before(backAt) {
+					return nil, errors.New("the region is down")
+				}
+				return cluster.dialServer(ctx, network, addr)
+			},
+		}))
+		defer cache.Close()
+		watchesIn := func(region int) (n int) {
+			for node := 1; node <= 3; node++ {
+				n += cluster.all[fmt.Sprintf("region-%d.test:%d", region, node)].backend().Status().Feed.Watches
+			}
+			return n
+		}
+		if time.Sleep(4 * time.Second); watchesIn(1) != 1 {
+			t.Fatalf("the other region has %d watches", watchesIn(1))
+		}
+		for began := time.Now(); watchesIn(0) != 1 || watchesIn(1) != 0; time.Sleep(time.Second) {
+			if fareAt(t, cache, "other"); time.Since(began) > 2*time.Minute {
+				t.Fatal("the watch has stayed abroad")
+			}
+		}
+		time.Sleep(time.Second)
+		warm(t, cache, "fare:1")
 	})
 }

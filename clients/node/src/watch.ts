@@ -41,17 +41,22 @@ export interface Watching {
   token(): string;
 }
 
-/** Yields the events of one server after another. */
-export async function* watch({ servers, life, timeoutMs, token }: Watching, { keys = [], prefix = "", from = "", signal }: WatchOptions): AsyncGenerator<WatchEvent, void> {
+export function checkTopics(keys: readonly string[], prefix: string): void {
   checkKeys(keys);
   [prefix, ...keys].forEach(checkKey);
   if (keys.length > 0 === (prefix !== "")) throw new WaypointError("INVALID", "a watch takes either keys or a prefix");
+}
+
+/** Yields the events of one server after another. */
+export async function* watch({ servers, life, timeoutMs, token }: Watching, { keys = [], prefix = "", from = "", signal }: WatchOptions): AsyncGenerator<WatchEvent, void> {
+  checkTopics(keys, prefix);
   const [topics, ends] = [prefix ? ["PREFIX", prefix] : ["KEY", ...keys], signal ? [life, signal] : [life]];
   let [cursor, failures, givesUpAt, server] = [from, 0, 0, undefined as Server | undefined];
   for (;;) {
     server = choose(servers, server);
     try {
       for await (const words of eventsOf(server.endpoint, ["WP.WATCH", token(), ...(cursor ? ["FROM", cursor] : []), ...topics], ends)) {
+        if (!servers.home.includes(server)) throw new WaypointError("UNAVAILABLE", `${server.endpoint.addr}: it is no longer of the client's region`);
         const [what, name = "", kind, covering = ""] = words.map(String);
         if (what === "change") yield { kind: kind as WatchEvent["kind"], key: name, token: covering, cursor };
         if (what !== "progress" || name === cursor) continue;

@@ -5,10 +5,10 @@ import random
 import socket
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Generator, Sequence
+from collections.abc import AsyncGenerator, Callable, Generator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 from ._commands import Commands
 from ._io import Endpoint, Word, finish
@@ -23,6 +23,7 @@ _SILENCE, _BEGIN = 2.0, 4.0  # a server sends progress every second, and has thr
 _PAUSE = 0.1  # the longest before a watch moves, so that thousands do not arrive at once
 _MOST_TOKENS = 64  # in the session of a loop that makes no calls, which would shorten it
 _READ_BYTES = 64 << 10
+_FAKE_POLL = 0.002
 
 
 @dataclass(frozen=True)
@@ -38,12 +39,20 @@ class Event:
     """Where to resume, once this event has been handled."""
 
 
+@runtime_checkable
+class _Fake(Protocol):
+    def watch(self, topics: Sequence[Word], cursor: str | None) -> Callable[[], list[Any]]:
+        """Returns a function that gives the events since its last call, as a server would."""
+
+
 class _Line(Protocol):
     """One connection. Its failures are OSErrors."""
 
     async def open(self, endpoint: Endpoint, request: bytes) -> None: ...
 
     async def read(self, patience: float) -> bytes: ...
+
+    async def pause(self, seconds: float) -> None: ...
 
     def close(self) -> None: ...
 
@@ -62,6 +71,9 @@ class _BlockingLine:
         self._sock.settimeout(patience)
         return self._sock.recv(_READ_BYTES)
 
+    async def pause(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251 - it runs in no event loop
+
     def close(self) -> None:
         if self._sock:
             self._sock.close()
@@ -79,6 +91,9 @@ class _AsyncLine:
         async with asyncio.timeout(patience):
             return await self._reader.read(_READ_BYTES)
 
+    async def pause(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
     def close(self) -> None:
         if self._writer:
             self._writer.transport.abort()  # an orderly close would wait for a silent server
@@ -88,18 +103,22 @@ class Watch:
     def __init__(
         self, commands: Commands, session: Session, keys: Sequence[str], prefix: str, cursor: str | None
     ) -> None:
-        if not isinstance(commands.backend, Region):
-            raise WaypointError("INVALID", "a fake has no watches")
         if isinstance(keys, str) or bool(keys) == bool(prefix) or len(keys) > MAX_KEYS:
             raise WaypointError("INVALID", f"a watch takes either a list of up to {MAX_KEYS} keys, or a prefix")
         self._topics: list[Word] = ["PREFIX", key_word(prefix)] if prefix else ["KEY", *map(key_word, keys)]
-        self._region, self._merger, self._session, self._cursor = commands.backend, commands._merger, session, cursor
+        self._backend, self._merger, self._session, self._cursor = commands.backend, commands._merger, session, cursor
+        self._poll = self._backend.watch(self._topics, cursor) if isinstance(self._backend, _Fake) else None
         self._server: Server | None = None
         self._unread: deque[Any] = deque()
         self._decoder: Decoder | None = None  # while it has a connection
         self._patience = _BEGIN
         self._failures = 0  # since its cursor last moved
         self._gives_up_at = 0.0
+
+    @property
+    def _region(self) -> Region:
+        assert isinstance(self._backend, Region)
+        return self._backend
 
     def blocking(self) -> Generator[Event, None, None]:
         line = _BlockingLine()
@@ -131,6 +150,11 @@ class Watch:
                 return event
 
     async def _reply(self, line: _Line) -> Any:
+        while self._poll:
+            self._unread.extend(self._poll())
+            if self._unread:
+                return self._unread.popleft()
+            await line.pause(_FAKE_POLL)
         if self._region.servers.closed:
             raise WaypointError("CLOSED", "the client is closed")
         if not self._server or not self._decoder:
@@ -139,6 +163,8 @@ class Watch:
             self._server = self._choose()
         server = self._server
         try:
+            if server not in self._home():  # as when a nearer region has come back
+                raise ConnectionError("it is no longer of the client's region")
             if not self._decoder:
                 await line.open(server.endpoint, self._request(server))
                 self._decoder, self._patience = Decoder(), _BEGIN
@@ -152,10 +178,13 @@ class Watch:
             raise reply
         return reply
 
+    def _home(self) -> Sequence[Server]:
+        servers = self._region.servers
+        return servers.home if servers.mapped else [servers.first]
+
     def _choose(self) -> Server:
         """A watch that went abroad would stay there, and no longer tell what the client's reads show."""
-        servers = self._region.servers
-        known = servers.home if servers.mapped else [servers.first]
+        known = self._home()
         others = [server for server in known if server is not self._server] or known
         sound = [server for server in others if not server.health.failure] or others
         return random.choice(sound) if self._server else sound[0]
