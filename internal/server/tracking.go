@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/protocol/feed"
@@ -23,11 +24,22 @@ type tracking struct {
 	trackingMode
 	// caching says that CLIENT CACHING applies to the next command or transaction.
 	caching  bool
-	keys     map[*interest]struct{}
+	keys     map[*interest]keyTracking
 	prefixes []*interest
 	// own has the versions of its latest writes, for NOLOOP.
 	own map[stamp.Version]struct{}
 }
+
+// keyTracking says how a connection tracks one key.
+type keyTracking uint8
+
+const (
+	byRead keyTracking = 1 << iota
+	// byScript is of one that may write. The node cannot tell that script's own new value from another's, and so tells of either
+	// only after ownChangeWait, while the key is overdue. A client that renews a lock at each invalidation would otherwise never rest.
+	byScript
+	overdue
+)
 
 type trackingMode struct{ broadcast, optIn, optOut, noLoop bool }
 
@@ -96,7 +108,7 @@ func (c *conn) track(mode trackingMode, prefixes []string) error {
 	e, a := c.listening(), &c.server.audience
 	t := e.tracking
 	if t == nil {
-		t = &tracking{keys: map[*interest]struct{}{}}
+		t = &tracking{keys: map[*interest]keyTracking{}}
 	} else if t.broadcast != mode.broadcast || t.optIn != mode.optIn || t.optOut != mode.optOut {
 		return errors.New("ERR You can't switch BCAST, OPTIN or OPTOUT mode before disabling tracking for this client, and then re-enabling it with a different mode")
 	}
@@ -192,16 +204,18 @@ func (c *conn) trackCommand(cmd *command, args [][]byte) {
 	case cmd.name == "exec" && c.multi != nil:
 		for _, q := range c.multi.queue {
 			if q.verb.onlyReads() || q.verb == decideVerb {
-				c.trackKeys(keysOf(q.changes))
+				c.trackKeys(keysOf(q.changes), byRead)
 			}
 		}
 	case cmd.name == "watch", strings.HasPrefix(cmd.name, "wp."):
+	case cmd.flags&(countsKeys|writes) == countsKeys|writes:
+		c.trackKeys(cmd.keys(args), byScript)
 	case cmd.flags&(reads|writes) == reads, cmd.flags&countsKeys != 0:
-		c.trackKeys(cmd.keys(args))
+		c.trackKeys(cmd.keys(args), byRead)
 	}
 }
 
-func (c *conn) trackKeys(keys [][]byte) {
+func (c *conn) trackKeys(keys [][]byte, how keyTracking) {
 	e, a := c.ear, &c.server.audience
 	if len(keys) == 0 || checkKeys(keys) != nil {
 		return
@@ -217,7 +231,7 @@ func (c *conn) trackKeys(keys [][]byte) {
 			a.tracked[in.Name], fresh = in, append(fresh, in)
 		}
 		in.addTracker(e)
-		e.tracking.keys[in] = struct{}{}
+		e.tracking.keys[in] |= how
 	}
 	if reads := a.listen(c.host, fresh...); reads.Cluster != 0 {
 		c.session.Merge(&reads)
@@ -246,16 +260,40 @@ func (a *audience) makeRoomToTrack(h Backend, more int) {
 func (a *audience) invalidateKey(in *interest, change *wire.KeyChange) (spent bool) {
 	a.encodeInvalidation(in.Name)
 	for e := range in.trackers {
-		if !e.tracking.made(change) {
-			a.tell(e, a.encoded[0])
-			delete(in.trackers, e)
-			delete(e.tracking.keys, in)
+		switch how := e.tracking.keys[in]; {
+		case e.tracking.made(change):
+		case how&byRead != 0 || change == nil || change.Kind != wire.ChangeSet:
+			spent = a.invalidateFor(e, in)
+		case how&overdue == 0:
+			e.tracking.keys[in] |= overdue
+			time.AfterFunc(ownChangeWait, func() { a.invalidateOverdue(e, in) })
 		}
 	}
+	return spent
+}
+
+// invalidateFor follows encodeInvalidation.
+func (a *audience) invalidateFor(e *ear, in *interest) (spent bool) {
+	a.tell(e, a.encoded[0])
+	delete(in.trackers, e)
+	delete(e.tracking.keys, in)
 	if spent = len(in.trackers) == 0; spent {
 		delete(a.tracked, in.Name)
 	}
 	return spent
+}
+
+func (a *audience) invalidateOverdue(e *ear, in *interest) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if e.tracking == nil || e.tracking.keys[in]&overdue == 0 {
+		return
+	}
+	if a.encodeInvalidation(in.Name); a.invalidateFor(e, in) {
+		e.conn.host.Drop(&in.Interest)
+	}
+	a.endBatches()
+	e.send()
 }
 
 func (a *audience) invalidatePrefix(in *interest, change *wire.KeyChange) {
@@ -282,7 +320,7 @@ func (t *tracking) made(change *wire.KeyChange) bool {
 	return own
 }
 
-// noteOwnWrites follows a step. The version of a decision is not known here, so its keys are invalidated.
+// noteOwnWrites follows a step. The version of a decision is not known here; see byScript.
 func (c *plainSession) noteOwnWrites(step []*request) {
 	t, a := c.ear.tracking, &c.server.audience
 	if t == nil || !t.noLoop {

@@ -105,3 +105,21 @@ func TestANodeThatIsCutOffInvalidatesEverything(t *testing.T) {
 		expectClosed(t, all)
 	})
 }
+
+func TestAScriptHearsLateOfNewValuesAndAtOnceOfADelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startVirtual(t, "")
+		c, writer := cluster.dialTracking("OPTOUT"), cluster.dialNode(0, 1)
+		time.Sleep(time.Second)
+		for _, then := range []string{"PING", "DEL lock"} {
+			c.Expect("EVAL return(redis.call('incr',KEYS[1])) 1 lock", ":")
+			began := time.Now()
+			writer.Do(strings.Fields(then)...)
+			expectNext(t, c, invalidation("lock"))
+			if late := time.Since(began) > ownChangeWait/2; late != (then == "PING") {
+				t.Errorf("after %s the invalidation took %v", then, time.Since(began))
+			}
+			expectSilence(t, c)
+		}
+	})
+}

@@ -190,8 +190,10 @@ const (
 const (
 	// These are for one connection. Every shard of the region follows each pattern, and each prefix.
 	maxChannels, maxPatterns, maxTrackedPrefixes = 1 << 16, 1 << 10, 1 << 10
-	// maxTrackedKeys is for a node. A replica set then has the topics of about three such nodes, and room for their churn.
+	// maxTrackedKeys is for a node. Each is a topic there, and at one replica.
 	maxTrackedKeys = 1 << 16
 	// maxOwnTracked is how many of its writes a connection with NOLOOP is known by.
 	maxOwnTracked = 1 << 10
+	// ownChangeWait is how long a connection is not told of a new value that may be its own script's.
+	ownChangeWait = time.Second
 )

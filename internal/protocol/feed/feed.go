@@ -8,7 +8,7 @@
 //	                       └─▶ hub, fed by every shard ─▶ a node's stream of prefixes ────────▶ watches
 //
 // Every replica can be a source, and the three nodes that hold the last shard can be hubs. A stream
-// follows one of three, and has the other two keep logs, so that it can turn to them.
+// follows one of three, and has them all keep logs, so that it can turn to another.
 //
 // Invariants, for each topic that a stream has ready:
 //

@@ -28,10 +28,10 @@ type follower struct {
 	// heardAt is when it last had progress, or began a session, or left one.
 	heardAt, patience stamp.Time
 
-	// The next flush asks for wants, ends drops, and has the other two nodes log keeps.
+	// The next flush asks for wants, ends drops, and has all three nodes log keeps.
 	wants        []*topic
 	drops, keeps []wire.Topic
-	// keepAt is when they are next told of all the topics.
+	// keepAt is when they are next told of all that are kept.
 	keepAt stamp.Time
 	// hurries says that the next flush asks for the quickBeat.
 	hurries bool
@@ -70,9 +70,6 @@ func (fo *follower) candidates() []topology.NodeID {
 
 func (fo *follower) want(t *topic) {
 	p := &t.parts[fo.place]
-	if !p.begun && !p.fetching {
-		fo.keeps = append(fo.keeps, t.Topic)
-	}
 	p.fetching, p.ask, fo.wants = true, 0, append(fo.wants, t)
 	fo.stream.wake()
 }
@@ -98,7 +95,9 @@ func (fo *follower) tick() {
 	if s.env.Mono >= fo.keepAt {
 		fo.keepAt, fo.keeps = s.env.Mono+keepEvery, fo.keeps[:0]
 		for _, t := range s.all {
-			fo.keeps = append(fo.keeps, t.Topic)
+			if t.kept {
+				fo.keeps = append(fo.keeps, t.Topic)
+			}
 		}
 		s.wake()
 	}
@@ -145,7 +144,7 @@ func (fo *follower) flush() {
 	}
 	for keeps := range slices.Chunk(fo.keeps, topicsTogether) {
 		for _, node := range fo.candidates() {
-			if node != fo.node && s.linked(node) {
+			if s.linked(node) {
 				s.send(node, fo.shard, &wire.Follow{Hub: hub, Add: keeps})
 			}
 		}

@@ -69,7 +69,7 @@ func (f *Feed) Listen(interests []*Interest) token.Token {
 			f.listen(in, &from)
 		}
 	}
-	if f.admitInterests(); err != nil {
+	if err != nil {
 		return token.Token{}
 	}
 	return reads
@@ -77,7 +77,7 @@ func (f *Feed) Listen(interests []*Interest) token.Token {
 
 func (f *Feed) listen(in *Interest, from *wire.Position) {
 	name, err := f.streamOfInterest(in)
-	if err == nil && f.topics >= maxTopics/2 {
+	if err == nil && (f.topics >= maxTopics/2 || !in.Prefix && f.topics >= maxTopics/4) { // tracking leaves room for the rest
 		err = errTooMany
 	}
 	if err != nil {
@@ -89,10 +89,15 @@ func (f *Feed) listen(in *Interest, from *wire.Position) {
 	if i < 0 {
 		i, f.posts = len(f.posts), append(f.posts, &post{stream: s, movedAt: f.env.Mono})
 	}
-	in.post, in.seat, in.from, in.dueAt = f.posts[i], s.topic(in.Topic, from).seat(in), *from, f.env.Mono+beginWithin
-	in.post.listened++
-	f.unbegun = append(f.unbegun, in)
+	topic := s.topic // keys come and go quickly, and a gap only invalidates them
 	if in.Prefix {
+		topic = s.keptTopic
+	}
+	in.post, in.seat, in.from, in.dueAt = f.posts[i], topic(in.Topic, from).seat(in), *from, f.env.Mono+beginWithin
+	if in.post.listened++; !in.settle() {
+		f.unbegun = append(f.unbegun, in)
+	}
+	if in.Prefix || in.post == nil {
 		return
 	}
 	found, since := s.log.replay(from, MaxReplayBytes, func(key string) bool { return key == in.Name })
@@ -124,7 +129,7 @@ func (f *Feed) Drop(in *Interest) {
 	if p == nil {
 		return
 	}
-	in.seat.leave(p.lingersUntil())
+	in.seat.leave(p.env.Mono)
 	if in.begun && in.ofMessages() {
 		p.channels--
 	}
@@ -161,22 +166,22 @@ func (p *post) endInterests(err error, ends func(*Interest) bool) {
 	}
 }
 
-// admitInterests begins those whose topics are ready.
-func (f *Feed) admitInterests() {
-	f.unbegun = slices.DeleteFunc(f.unbegun, func(in *Interest) bool {
-		switch {
-		case in.post == nil:
-		case !in.seat.topic.ready && f.env.TickDueAt > in.dueAt:
-			in.end(errUnheard)
-		case !in.seat.topic.ready:
-			return false
-		case !in.Prefix && !in.from.Covers(&in.seat.topic.since):
-			in.end(errMissed)
-		default:
-			in.begin()
-		}
-		return true
-	})
+func (f *Feed) admitInterests() { f.unbegun = slices.DeleteFunc(f.unbegun, (*Interest).settle) }
+
+// settle begins the interest if its topic is ready. It reports false if it must wait.
+func (in *Interest) settle() bool {
+	switch {
+	case in.post == nil:
+	case !in.seat.topic.ready && in.post.env.TickDueAt > in.dueAt:
+		in.end(errUnheard)
+	case !in.seat.topic.ready:
+		return false
+	case !in.Prefix && !in.from.Covers(&in.seat.topic.since):
+		in.end(errMissed)
+	default:
+		in.begin()
+	}
+	return true
 }
 
 func (in *Interest) begin() {

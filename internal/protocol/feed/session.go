@@ -59,7 +59,12 @@ func (f *Feed) onFollow(from topology.NodeID, shard keyspace.Shard, m *wire.Foll
 // onFollow reports false if the session cannot go on.
 func (s *stream) onFollow(from topology.NodeID, frame keyspace.Shard, m *wire.Follow) bool {
 	for _, name := range m.Add {
-		s.topic(name, new(wire.Position)) // a hub wants all that the shards have
+		t := s.keptTopic(name, new(wire.Position)) // a hub wants all that the shards have
+		if m.Session == 0 && keyspace.IsMessage(name.Name) {
+			t.until = max(t.until, s.env.Mono+keepChannelsFor)
+		} else if m.Session == 0 {
+			t.until = s.env.Mono + keepFor
+		}
 	}
 	if m.Session == 0 {
 		return true
@@ -100,7 +105,7 @@ func (s *stream) flushSessions() {
 
 func (se *session) drop(name wire.Topic) {
 	if st := se.seats[name]; st != nil {
-		st.leave(se.stream.lingersUntil())
+		st.leave(se.stream.env.Mono)
 		delete(se.seats, name)
 	}
 }
@@ -134,7 +139,7 @@ func (se *session) answer(ask *wire.Follow) bool {
 	}
 	asked, oldest := topics{}, everything
 	for _, name := range ask.Add {
-		t := s.topic(name, new(wire.Position))
+		t := s.keptTopic(name, new(wire.Position))
 		if !t.ready || !s.reaches(&s.through.View, t.since.View) {
 			return false
 		}

@@ -217,6 +217,9 @@ func (s *source) publishRead(op *gateway.Op, st *step) {
 		if marked { // its commit record is in another shard, which tells this one nothing
 			s.note(&note{key: key, cause: byMark})
 		}
+		if why != byMark && read == (state{}) { // one forgotten tombstone looks like another
+			s.forgetState(key)
+		}
 		// A mark changes nothing by itself, but for a fill that it spoils.
 		unchanged := why == byMark && read == stateOf(&own, now) && own.Flags != mvcc.Dead|mvcc.Filled
 		if unchanged || !s.remember(key, read) {
@@ -276,5 +279,17 @@ func (s *source) remember(key string, is state) bool {
 	return !known || was != is
 }
 
+func (s *source) forgetState(key string) {
+	delete(s.states, key)
+	delete(s.olderStates, key)
+}
+
 // forgetStates follows the end of a topic, whose keys may then change unseen.
-func (s *source) forgetStates() { s.states, s.olderStates = nil, nil }
+func (s *source) forgetStates(t *topic) {
+	switch {
+	case !t.Prefix:
+		s.forgetState(t.Name)
+	case !keyspace.IsMessage(t.Name): // a message never changes
+		s.states, s.olderStates = nil, nil
+	}
+}

@@ -117,14 +117,6 @@ func (f *Feed) beats(from, to *wire.Position, quickUntil stamp.Time) bool {
 	return to.View[f.home]/every > from.View[f.home]/every
 }
 
-// lingersUntil returns how long a topic stays that is left now.
-func (s *stream) lingersUntil() stamp.Time {
-	if s.role >= ofKeys {
-		return s.env.Mono + idleFor
-	}
-	return s.env.Mono + keepFor
-}
-
 // topic returns the stream's of that name, and keeps it for a while. A new one is asked for from a position.
 func (s *stream) topic(name wire.Topic, from *wire.Position) *topic {
 	t := s.index.get(name)
@@ -136,7 +128,18 @@ func (s *stream) topic(name wire.Topic, from *wire.Position) *topic {
 			s.source.unbegun = append(s.source.unbegun, t)
 		}
 	}
-	t.until = s.lingersUntil()
+	t.until = max(t.until, s.env.Mono+idleFor)
+	return t
+}
+
+// keptTopic is topic, for readers that are to outlast the node that feeds them, or to resume.
+func (s *stream) keptTopic(name wire.Topic, from *wire.Position) *topic {
+	t := s.topic(name, from)
+	for i := 0; !t.kept && i < len(s.followers); i++ {
+		s.followers[i].keeps = append(s.followers[i].keeps, name)
+		s.wake()
+	}
+	t.kept = true
 	return t
 }
 
@@ -175,7 +178,7 @@ func (s *stream) dropIdleTopics() {
 		}
 		s.index.remove(t)
 		if s.topics--; s.source != nil {
-			s.source.forgetStates()
+			s.source.forgetStates(t)
 		}
 		for _, fo := range s.followers {
 			fo.drop(t)

@@ -19,6 +19,8 @@ type topic struct {
 	parts  []part
 
 	readers []*seat
+	// kept says that the followers have all three nodes log it, whether or not it has a session there.
+	kept bool
 	// until is how long it stays with no reader, and lookAt when that is next checked.
 	until, lookAt stamp.Time
 }
@@ -36,11 +38,10 @@ func (t *topic) seat(r reader) *seat {
 	return st
 }
 
-// leave keeps the topic until a time.
-func (st *seat) leave(until stamp.Time) {
+func (st *seat) leave(now stamp.Time) {
 	t, last := st.topic, len(st.topic.readers)-1
 	t.readers[st.index], t.readers[last].index = t.readers[last], st.index
-	t.readers[last], t.readers, t.until = nil, t.readers[:last], max(t.until, until)
+	t.readers[last], t.readers, t.until = nil, t.readers[:last], max(t.until, now+idleFor)
 }
 
 // topics finds those that a key belongs to.

@@ -36,7 +36,9 @@ const (
 	logFor = ResumeWithin + 5*stamp.Second
 	// keepEvery is how often a follower asks again for logs, and keepFor how long a topic outlasts the last such word.
 	keepEvery, keepFor = 20 * stamp.Second, logFor + keepEvery
-	// idleFor is how long a node goes on following a topic that it has no watch of.
+	// keepChannelsFor is shorter, since no subscriber resumes.
+	keepChannelsFor = keepEvery + 5*stamp.Second
+	// idleFor is how long a topic outlasts its last reader.
 	idleFor = 2 * stamp.Second
 	// replayMargin is how much more is fetched than a watch needs, since those that move together have cursors of about one age.
 	replayMargin = 2 * stamp.Second

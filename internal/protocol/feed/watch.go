@@ -105,8 +105,8 @@ func (f *Feed) Unwatch(w *Watch) {
 	if w.place == nil {
 		return
 	}
-	for i, st := range w.seats {
-		st.leave(f.named[w.names[i]].lingersUntil())
+	for _, st := range w.seats {
+		st.leave(f.env.Mono)
 	}
 	f.waiting.Remove(w.place)
 	w.line().Remove(w.place)
@@ -320,7 +320,7 @@ func (w *Watch) prepare(s *stream, name wire.Topic) (bool, error) {
 		}
 		from.Swept = max(from.Swept-replayMargin, 0)
 	}
-	switch t := s.topic(name, &from); {
+	switch t := s.keptTopic(name, &from); {
 	case !t.ready:
 	case w.at.Covers(&t.since):
 		return true, nil

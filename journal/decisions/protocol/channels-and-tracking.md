@@ -35,9 +35,13 @@ The feed's sketch had every report carry its sender's cut. That would have cost 
 
 Waiting for a key's topic before its read would be simplest, and would add 5 to 10 ms to every miss of a local cache. So the read goes at once, with the node's floor for a token, and the key is followed from that view. If the source cannot go back so far, the key is invalidated. For this region's writes that view is the node's clock less 25 ms, so a greater skew within a region could lose an invalidation. The token could have carried that time too, but would then get `LOST` just after an outage.
 
+At first every topic was logged at all three replicas for 85 s, so that watches could resume. A few thousand misses a second would then have used up a node's topics, and refused its watches. A tracked key is now followed at one replica, for 2 s beyond its invalidation, and a turn to another replica just invalidates it.
+
 A push must not pass the reply that it is about, so a connection's pushes wait while it has input in hand.
 
 `NOLOOP` goes by versions, and a node does not learn that of a decision. Suppressing whatever the decision's token covers was considered: it would hide another caller's change in the same batch.
+
+That made rueidislock spin, though its trial passed. Its script renews the lock and then reads it, and it runs that script at each invalidation. Valkey tracks from the read on, and ran it twice in 2 s. Here it ran 405 times. Comparing values would end the loop, but would hide a change from A to B and back. So a new value of a key that only such a script has used is told after a second. A release is a delete, and is told at once.
 
 ## Figures
 

@@ -64,12 +64,13 @@ Its watchers read a key once after each event, in any region, with that token al
 - **An entry that was stored late was read too early.** The view had reached its stamp, but the read went to a replica that rightly lacked it, and no second read followed. A note is now due again at the entry's `Safe`. This took about 1,000 schedules with decisions.
 - **A log outlived its era.** A watch that began just after a loss was replayed tokens from just before it, which get `LOST`. Changes now carry their era.
 - **A mark alone can change a key.** A key that is read only for its mark was passed over if the replica's own store agreed with the read, so that `MSET` would not begin with a `del`. But a mark spoils a fill, even if its write never commits. This took about 12,000 schedules.
+- **One forgotten tombstone looks like another.** A source keeps quiet if it reads what it last published. Twice it read a miss with no version, and a watcher had read a value in between. That needs a source that trails by as long as tombstones last, which was 0.4 s in that schedule and is a minute in a cluster. Such a miss is now always published. This took about 3,500 schedules with listeners.
 
 The suite `feed` of `mutants` has 22 deliberate flaws. Six that random schedules missed, or seldom met, have stories or needed more schedules. All were caught but `anyErasEvents`, whose run met another failure first. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
 
 ## A watch keeps to its region
 
-The clients first took a watch abroad after three failures, as they do a call. But the next call comes home, and the watch stayed. It then missed every change of keys that each region has for itself, and a cut would have hidden the home's changes while progress went on. A watch now ends with an error instead. A client whose nearest region was down when it learnt its map still watches where it then found one.
+The clients first took a watch abroad after three failures, as they do a call. But the next call comes home, and the watch stayed. It then missed every change of keys that each region has for itself, and a cut would have hidden the home's changes while progress went on. A watch now ends with an error instead. A client whose nearest region was down when it learnt its map watches where it then found one, and moves once its map does.
 
 ## Figures
 
