@@ -57,3 +57,36 @@ func TestHomesCountAValueOnceThatASetReplaces(t *testing.T) {
 		})
 	}
 }
+
+// The delete has waited in a stall, in which its key was set. So it yields, until the key is written again.
+func TestHomesCountADeleteThatHasYielded(t *testing.T) {
+	del, set := gateway.Op{Kind: gateway.Del, Plain: true}, gateway.Op{Kind: gateway.Set, Plain: true, Value: []byte("new")}
+	for name, later := range map[string][]gateway.Op{"a set": {set}, "a delete": {del}, "both": {del, set}} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+				stalled, other := w.outsider(), w.deciders()[0]
+				w.runFor(4 * second)
+				takers := 0
+				write := func(op gateway.Op) {
+					if op.Keys = [][]byte{seat}; w.insist(other, op).Results[0].Found && op.Kind == gateway.Del {
+						takers++
+					}
+				}
+				await := w.stallWith(stalled, gateway.Op{Kind: gateway.Del, Plain: true, Keys: [][]byte{seat}})
+				write(set)
+				w.runFor(50 * ms)
+				for _, op := range later {
+					write(op)
+				}
+				if deleted := await(); deleted.Err != nil || !deleted.Yielded() {
+					w.failf("the delete gave %v, and yielded: %t", deleted.Err, deleted.Yielded())
+				} else if deleted.Results[0].Found {
+					takers++
+				}
+				if takers != 1 {
+					w.failf("%d deletes counted the value", takers)
+				}
+			})
+		})
+	}
+}

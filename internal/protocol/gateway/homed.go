@@ -9,7 +9,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // A write of a homed key takes all its rounds in that key's home; see topology.Mode. From another region
@@ -196,7 +195,7 @@ func (op *Op) writtenIn(g *Gateway) stamp.Region {
 
 // countsInHome reports whether an Op is a delete whose count must be exact.
 func (g *Gateway) countsInHome(op *Op) bool {
-	return op.Kind == Del && op.Plain && !op.yielded && op.Revision == 0 && g.env.Scopes.IsHomed(op.Keys[0], g.env.Map)
+	return op.Kind == Del && op.Plain && op.Revision == 0 && g.env.Scopes.IsHomed(op.Keys[0], g.env.Map)
 }
 
 // countInHome has the decider of such a delete's key log it, and count it; see decider/deletes.go.
@@ -209,8 +208,8 @@ func (g *Gateway) countInHome(w *write) {
 		// If it has found nothing, one more report brings the writes that were on their way, and that it will erase.
 		Fresh: w.Results[0].Found,
 	}
-	if found := &w.Results[0]; found.Found && found.outline != nil {
-		args.Decision.Saw = found.outline.Version
+	if args.Decision.Saw = w.Results[0].shownVersion(); w.yielded {
+		args.Decision.Saw = w.yielding.saw
 	}
 	if w.unapplied != nil {
 		args.Decision.Watch = &wire.Watch{Found: w.Results[0].Found, Version: w.unapplied.mark.Version}
@@ -218,12 +217,12 @@ func (g *Gateway) countInHome(w *write) {
 	w.deadline += 2 * g.writeWait(w.Op) // it takes up to three more trips within its group
 }
 
-// mayCountTwice reports whether a delete that has yielded would count a homed value, though
-// what hides it may have taken that value too: another delete, or a decision.
-func (g *Gateway) mayCountTwice(w *write) bool {
-	hider := w.Results[0].outline
-	return w.Kind == Del && w.yielding.found && g.env.Scopes.IsHomed(w.Keys[0], g.env.Map) &&
-		hider != nil && (hider.Flags&mvcc.Dead != 0 || mvcc.Decided(hider))
+// shownVersion returns that of the value which a plain delete has found, or zero.
+func (r *Result) shownVersion() stamp.Version {
+	if !r.Found || r.outline == nil {
+		return stamp.Version{}
+	}
+	return r.outline.Version
 }
 
 // sinceSubmit returns how long the gateway has had an Op.

@@ -70,8 +70,9 @@ type yielding struct {
 	after, at stamp.Time
 	// until is when it gives up.
 	until stamp.Time
-	// found is a delete's answer.
+	// found is a delete's answer, unless its decider counts it. Saw is then the version of that value.
 	found bool
+	saw   stamp.Version
 }
 
 // yield has such a write look again at the next tick, or refuses it. A write must lie above what
@@ -83,7 +84,8 @@ func (g *Gateway) yield(w *write) {
 	}
 	if w.yielding == nil {
 		s, arrived := g.stallOf(w.Op)
-		w.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: g.timeOf(&w.dated), until: s.to + yieldFor, found: w.Results[0].Found}
+		w.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: g.timeOf(&w.dated), until: s.to + yieldFor}
+		w.yielding.found, w.yielding.saw = w.Results[0].Found, w.Results[0].shownVersion()
 		w.deadline, w.Outlines, w.yielded = max(w.deadline, w.yielding.until+g.writeWait(w.Op)), true, true
 	}
 	if g.env.Mono > w.yielding.until {

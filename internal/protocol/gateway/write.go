@@ -77,10 +77,7 @@ func (w *write) looked(g *Gateway) (ready bool) {
 	if w.readsVersions() && w.request.Verb != wire.Peek {
 		return g.fixVersion(w)
 	}
-	if w.yielded && g.mayCountTwice(w) {
-		g.refuse(w.Op, errOvertaken)
-		return false
-	} else if w.yielded {
+	if w.yielded {
 		g.endYield(w)
 	}
 	if w.readsToo {

@@ -2,7 +2,7 @@
 
 - About: a plain `DEL` got `TIMEOUT` with no fault when a `SET` of its key overtook it; erasures in the receipts
 - State: fixed
-- Test: `TestHomesCountAValueOnceThatASetReplaces`, `TestHomesCountNoValueThatStays`
+- Test: `TestHomesCountAValueOnceThatASetReplaces`, `TestHomesCountADeleteThatHasYielded`, `TestHomesCountNoValueThatStays`
 
 **Found by** [a sweep](../recovery/seeds-after-homes-and-the-feed.md#a-delete-that-races-a-set), in which it was half of the failing seeds. It came with counted deletes, after a58caa59.
 
@@ -27,6 +27,12 @@ A delete never rises. If the decider finds a value above it, the delete counts a
 Each answer has a place in the key's order. If the first round saw nothing, that is the place. If there is such an erasure, the first round missed it, so it lies within the call, and the delete comes just after it. Otherwise only blind writes and decisions that kept a value have come since, and the delete comes just before the first blind one.
 
 The first round now asks for the outline of the record that it shows. The key's highest version would not do: it may lie above an erasure that the read could not yet see.
+
+## A delete that has yielded
+
+A delete that waited in a stall, and then finds a write from its wait, yields: it waits for the key to be written once more, and lies just below that. It did not go to the decider, so it was refused if that later write was a delete or a decision, which might have taken the same value. Under the stalls described below, 8 of 84,000 and 7 of 158,000 `DEL`s of 20 keys got `TIMEOUT`, where a58caa59 had none of 98,000.
+
+Such a delete is just one that a write has overtaken. So it now goes to the decider too, and that refusal is gone: none of 217,000.
 
 ## Cost and checks
 
