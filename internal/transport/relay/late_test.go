@@ -99,3 +99,27 @@ func TestARelayKeepsWhatARingHasNoRoomFor(t *testing.T) {
 		t.Errorf("%d bytes came, and %d wait", bytes, g.waitingBytes)
 	}
 }
+
+func TestAPeerThatIsFedStaysOnTheRelaysButAFloodLeaves(t *testing.T) {
+	l, _, relay := attached(t)
+	p := &path{id: topology.MakeID(self.Region(), 5), theirs: testSession, addr: "next door", way: relayed}
+	l.paths[p.id] = p
+	send := func(batches int) {
+		for range batches {
+			l.Send(p.id, make([]byte, 256<<10))
+			l.relay.out.Publish()
+			testutil.NoError(t, relay.in.Drain(func([]byte) {}))
+			l.acknowledged(p, p.sent)
+		}
+	}
+	for range 20 {
+		send(2)
+		l.sweep()
+	}
+	if p.way != relayed {
+		t.Fatal("two full batches in each sweep took the path off the relays")
+	}
+	if send(4); p.way != direct {
+		t.Error("a flood stays on the relays")
+	}
+}

@@ -72,3 +72,19 @@ func TestARingOfNonsenseIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyRingBeginsAgainWithAllItsRoom(t *testing.T) {
+	memory := make([]byte, 4096)
+	writer, reader := NewRing(memory), NewRing(memory)
+	for n := range 600 { // more laps than a position counts
+		size := []int{10, 3900, 2000}[n%3]
+		if writer.Put(make([]byte, len(memory))) || !writer.Put(bytes.Repeat([]byte{byte(n)}, size)) {
+			t.Fatalf("in lap %d the ring misjudges its room", n)
+		}
+		writer.Publish()
+		var got []byte
+		if err := reader.Drain(func(r []byte) { got = r }); err != nil || len(got) != size || got[0] != byte(n) || &got[0] != &memory[headerBytes+lengthBytes] {
+			t.Fatalf("lap %d gave %d bytes, or not from the start: %v", n, len(got), err)
+		}
+	}
+}
