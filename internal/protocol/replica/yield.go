@@ -82,10 +82,10 @@ func (s *neighbours) trails(j int) bool {
 }
 
 // pull asks the feeder for the next of region r's writes, and reports whether they come that way. Those of
-// a region that the feeder does not hear are sought as usual.
+// a region that the feeder does not hear, or of which this replica carries the backlog, are sought as usual.
 func (s *repair) pull(r stamp.Region) bool {
 	o, j, mono := &s.origins[r], s.neighbours.feeder-1, s.env.Mono
-	if j < 0 || s.env.Now-s.neighbours.peers[j].progress.Watermark[r] > 2*staleAfter {
+	if j < 0 || s.neighbours.peers[j].progress.Watermark[r] < max(s.env.Now-2*staleAfter, s.watermark[r]-standbyAfter) {
 		if o.pulled {
 			o.pulled = false
 			s.dismiss(&o.near, r)
