@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload/overloadtest"
 )
 
@@ -12,6 +13,9 @@ func (c *Client) Suspend(d time.Duration) { c.clock.wallLead.Store(c.clock.wallL
 
 // Overload makes the client believe that its calls queue without end.
 func (c *Client) Overload() { overloadtest.Shut(&c.gate) }
+
+// NoteCalls tells the client of calls that it has not made.
+func (c *Client) NoteCalls(calls overload.Calls) { c.gate.Note(c.clock.now(), calls) }
 
 // UsesSpare reports whether a spare connection to some server has just answered.
 func (c *Client) UsesSpare() bool {

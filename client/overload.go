@@ -27,7 +27,7 @@ func (b *batch) first() bool { return b.token == token.New && !b.fills() }
 
 // admit returns an error if the Client turns the batch away.
 func (b *batch) admit(now instant) error {
-	if !b.first() || !b.client.gate.Shut(now) {
+	if c := b.client; !b.first() || !c.gate.Shut(now) && !c.gate.Full(now, int(c.pace.callers.Load())) {
 		return nil
 	}
 	b.session.refusals.Add(1)
@@ -56,7 +56,7 @@ func (b *batch) noteWait() {
 	wait := max(now-b.sentAt-excused, 0)
 	c.pace.wait.average(wait, queueingSamples)
 	waited := time.Duration(n) * wait
-	var calls overload.Calls
+	calls := overload.Calls{Excused: time.Duration(n) * excused}
 	switch {
 	case b.fills():
 		calls.Fills = n

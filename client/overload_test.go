@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,6 +55,28 @@ func TestOneAnswerBeginsASession(t *testing.T) {
 		if values, err := c.GetEach(ctx, "a", "b", "c"); fmt.Sprintf("%s", values) != "[a b c]" || err != nil {
 			t.Errorf("got %s, %v", values, err)
 		}
+	})
+}
+
+func TestAnOverloadedClientThatGetsNoAnswersGoesOnTurningSessionsAway(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		must(t, c.Del(ctx, "k"))
+		for range 5 {
+			time.Sleep(250 * time.Millisecond)
+			c.NoteCalls(overload.Calls{First: 100, Later: 100, Waited: 100 * time.Second})
+		}
+		for n := range 6 {
+			time.AfterFunc(2*time.Second, f.pause(fakeAddr(n)))
+		}
+		var callers sync.WaitGroup
+		for range 300 {
+			callers.Go(func() { must(t, get(ctx, c, "k")()) })
+		}
+		time.Sleep(time.Second)
+		wantError(t, c.Del(client.WithSession(ctx, client.NewSession()), "k"), client.ErrTurnedAway)
+		callers.Wait()
+		time.Sleep(time.Second)
+		must(t, c.Del(client.WithSession(ctx, client.NewSession()), "k"))
 	})
 }
 

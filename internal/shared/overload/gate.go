@@ -43,6 +43,11 @@ const (
 	slice    = 20 * time.Millisecond
 	openWait = 25 * time.Millisecond
 	shutWait = 125 * time.Millisecond
+
+	// In an overload there is room for the calls that would end within shutWait, and leastRoom more.
+	// That holds for roomLasts after the last answer, since a starved process may get none for seconds.
+	leastRoom = 4
+	roomLasts = 5 * time.Second
 )
 
 // Calls counts some calls that have been answered. One that was refused or timed out
@@ -55,6 +60,8 @@ type Calls struct {
 	// Waited is the sum of the time that the Later ones spent in queues, and InLobby that
 	// which the First spent in a Lobby.
 	Waited, InLobby time.Duration
+	// Excused is the sum of the time that all spent elsewhere: on their way, or waiting for a token.
+	Excused time.Duration
 }
 
 // tally is the calls since some time.
@@ -66,7 +73,7 @@ type tally struct {
 // add takes calls that ended at now. Once a span has passed, it returns all and begins anew.
 func (t *tally) add(now, span time.Duration, calls Calls) (all Calls, took time.Duration) {
 	t.Calls = Calls{t.First + calls.First, t.Later + calls.Later, t.Fills + calls.Fills, t.TurnedAway + calls.TurnedAway,
-		t.Waited + calls.Waited, t.InLobby + calls.InLobby}
+		t.Waited + calls.Waited, t.InLobby + calls.InLobby, t.Excused + calls.Excused}
 	if now-t.since < span {
 		return Calls{}, 0
 	}
@@ -92,6 +99,8 @@ func (c Calls) crowd(span time.Duration) bool {
 // Gate is safe for concurrent use. The zero Gate is open.
 type Gate struct {
 	shutUntil, congestedUntil atomic.Int64
+	// room is how many calls may be under way, until roomUntil.
+	room, roomUntil atomic.Int64
 
 	mu            sync.Mutex // guards the rest
 	window, slice tally
@@ -106,6 +115,13 @@ type Gate struct {
 // Shut reports whether new sessions must be turned away.
 func (g *Gate) Shut(now time.Duration) bool { return int64(now) < g.shutUntil.Load() }
 
+// Full reports whether a new session must be turned away although the gate may be open, since so many
+// calls are under way. Waits are known only as they end, and this count at once. So the gate lets
+// in no more than it can serve, however late the answers are that would shut it.
+func (g *Gate) Full(now time.Duration, underWay int) bool {
+	return int64(now) < g.roomUntil.Load() && int64(underWay) > g.room.Load()
+}
+
 // Congested reports whether there is overload, or a standing queue that may become one.
 func (g *Gate) Congested(now time.Duration) bool { return int64(now) < g.congestedUntil.Load() }
 
@@ -119,6 +135,7 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 	if all, took := g.window.add(now, window, calls); took > 0 {
 		g.noteBaseline(now, all)
 		g.judge(now, all, took)
+		g.measureRoom(now, all, took)
 		if g.overloaded || g.windows > 0 {
 			g.congestedUntil.Store(int64(now + 2*window))
 		}
@@ -134,6 +151,17 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 		g.recent = max(all.meanWait(), (all.meanWait()+g.recent)/2)
 		g.shutUntil.Store(int64(now + shutFor(g.recent-g.baseline.wait(), took)))
 	}
+}
+
+// measureRoom takes a window's calls, and applies Little's law.
+func (g *Gate) measureRoom(now time.Duration, calls Calls, span time.Duration) {
+	if !g.overloaded {
+		g.roomUntil.Store(0)
+		return
+	}
+	allowed := time.Duration(calls.First+calls.Later+calls.Fills)*(shutWait+g.baseline.wait()) + calls.Excused
+	g.room.Store(leastRoom + int64(allowed/span))
+	g.roomUntil.Store(int64(now + roomLasts))
 }
 
 // shutFor returns how long to shut the gate after a slice of some length. A wait beyond

@@ -37,6 +37,8 @@ type model struct {
 	fills int
 	// delay is added to every wait, whatever the load.
 	delay time.Duration
+	// counts has it ask whether the gate is Full, as a client does.
+	counts bool
 }
 
 // outcome is what happened in one run.
@@ -64,7 +66,7 @@ func (m *model) run(span time.Duration, sessions, speed int) (o outcome) {
 }
 
 func (m *model) begin(o *outcome) {
-	if m.gate.Shut(m.now) {
+	if m.gate.Shut(m.now) || m.counts && m.gate.Full(m.now, len(m.queue)) {
 		o.turnedAway++
 	} else {
 		m.queue = append(m.queue, call{sent: m.now})
@@ -181,4 +183,40 @@ func busy(m *model) (all outcome) {
 		all.longestWait = max(all.longestWait, running.longestWait)
 	}
 	return all
+}
+
+// A starved process gets its answers in clumps, and nothing between them shuts the gate.
+func TestAGateThatHearsNothingLetsInNoMoreThanItCanServe(t *testing.T) {
+	const stall, turn = 600 * time.Millisecond, 200 * time.Millisecond
+	longestQueue := func(counts bool) (longest, served int) {
+		m := model{counts: counts}
+		m.run(8*time.Second, 2*peak, capacity)
+		for range 20 {
+			m.run(stall, 2*peak, 0)
+			longest = max(longest, len(m.queue))
+			served += m.run(turn, 2*peak, capacity).served
+		}
+		m.run(3*time.Second, peak/2, capacity)
+		if after := m.run(time.Second, peak*9/10, capacity); counts && after.turnedAway > 0 {
+			t.Errorf("afterwards: %+v", after)
+		}
+		return longest, served
+	}
+	blind, _ := longestQueue(false)
+	longest, served := longestQueue(true)
+	if most := 20 * capacity * int(turn/step); longest > capacity*int(turn/step) || blind < 2*longest || served < most*9/10 {
+		t.Errorf("%d calls waited, against %d with no count, and %d of %d were served", longest, blind, served, most)
+	}
+}
+
+func TestCallsOnALongWayLeaveRoomForOthers(t *testing.T) {
+	const way = time.Second
+	m := model{}
+	m.run(8*time.Second, 2*peak, capacity)
+	for end := m.now + 2*window; m.now < end; m.now += step {
+		m.gate.Note(m.now, Calls{Later: 1, Waited: shutWait, Excused: way})
+	}
+	if onTheWay := int(way / step); m.gate.Full(m.now, onTheWay) || !m.gate.Full(m.now, 2*onTheWay) || m.gate.Full(m.now+roomLasts, 2*onTheWay) {
+		t.Errorf("there is room for %d, with %d on the way", m.gate.room.Load(), onTheWay)
+	}
 }
