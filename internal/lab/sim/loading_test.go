@@ -54,7 +54,7 @@ func TestImagesLetEachShardServeOnceItIsLoaded(t *testing.T) {
 		w.runUntilStep("one shard serves", func() bool {
 			return slices.ContainsFunc(m.node.Status().Replicas, func(s replica.Status) bool { return s.Serving })
 		})
-		if m.replicasThatAre(replica.Loading) != 1 || m.node.Status().Ready {
+		if m.replicasThatAre(replica.Loading) != 1 || m.node.Status().Ready || m.node.CanServe() {
 			w.failf("%v does not say that a shard is still loading", m)
 		}
 		w.expectImagedKeys(m)

@@ -54,10 +54,10 @@ func (n *linking) tickLinking() {
 // that is over.
 func (n *linking) Linked() bool { return n.linked }
 
-// CanServe reports whether a starting node should take clients. It is linked, knows
-// the time, and has a replica to answer them or a peer that has; or it has waited so
-// long for that that its region must be out of reach, and clients should be told.
+// CanServe reports whether a starting node should take clients. It is linked, has loaded its
+// images, knows the time, and has a replica to answer them or a peer that has; or it has waited so
+// long for the last two that its region must be out of reach, and clients should be told.
 func (n *Node) CanServe() bool {
 	backed := n.clock.Agreed() && (n.serving() || n.env.Mono-n.servingAt < inTouch)
-	return n.Linked() && (backed || n.env.Mono-n.linkAt > backedWithin)
+	return n.Linked() && n.imagesLoaded() && (backed || n.env.Mono-n.linkAt > backedWithin)
 }

@@ -50,6 +50,8 @@ func (n *Node) BeginLoading() (loaders []*Loader) {
 	return loaders
 }
 
+func (n *Node) imagesLoaded() bool { return !slices.Contains(n.env.Loading, true) }
+
 // LoadingDelaysCalls reports whether calls are slow, here or at a neighbour, so that Loaders should take less of the machine.
 func (n *Node) LoadingDelaysCalls() bool {
 	delay := n.readersDelay()

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// The disk is read and written in transfers of this size, from memory that is aligned.
-	TransferBytes, AlignBytes = 2 << 20, 4096
+	// TransferBytes is how much the disk reads or writes at once.
+	TransferBytes = 2 << 20
+	// AlignBytes divides each transfer's size, its place in the file, and its address.
+	AlignBytes = 4096
 	// transfersAhead keep a disk busy, and no other user of it waiting for long.
 	transfersAhead = 3
 )

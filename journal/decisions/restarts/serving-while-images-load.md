@@ -19,6 +19,7 @@ The node **starts** once the journal is replayed. A replica whose arena has imag
 - **`Start` is not put off.** It journals what a loss of power has cost all replicas, in one batch. Were it put off for some, a second crash would find a journal that looks whole.
 - **A loading replica still notes where it stopped.** The journal's own end tells that only until other replicas of the node go on.
 - **Damage is found after `Start`.** The replica then stands up a second time, as one whose journal is not whole. Nobody has heard of the first.
+- **Clients stay away until all are loaded,** as before. The node would only forward their calls, on busy processors. Its peers use the shards that serve.
 - **Checkpoints and planned restarts wait.** Either would take a part of the table for the whole.
 - **Entries that `Start` recovers may cross a result in an image,** and the journal has no note of that. If there are any, loading notes crossings as a copy does.
 

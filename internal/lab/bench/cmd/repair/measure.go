@@ -47,7 +47,7 @@ func (r *rig) bookings(ctx context.Context) (began time.Time, stop func() (repor
 	}, pause(ctx, time.Until(began))
 }
 
-const header = "job       node GB  disk GB  seconds  first shard  copied MB  stood still ms  booking p99 ms  worst second  slowest read ms  refused  aborted  wrong"
+const header = "job       node GB  disk GB  seconds  first shard  CPU s  copied MB  stood still ms  booking p99 ms  worst second  slowest read ms  refused  aborted  wrong"
 
 // The seconds of a job count until aftermath past its end, and the bookings go on until all of those have ended.
 const aftermath, lastBookings = 2 * time.Second, 2 * time.Second
@@ -61,11 +61,12 @@ func (r *rig) measure(ctx context.Context, j job) error {
 	if r.before = r.reports(ctx); err == nil && j.prepare != nil {
 		err = j.prepare(ctx, r)
 	}
+	work := r.timeWork(ctx)
 	began, firstShard := time.Now(), r.timeFirstShard(ctx)
 	if err == nil {
 		err = j.act(ctx, r)
 	}
-	took, first := time.Since(began), firstShard()
+	took, first, worked := time.Since(began), firstShard(), work()
 	if err = errors.Join(err, pause(ctx, aftermath+lastBookings), stopWrites()); err != nil {
 		return err
 	}
@@ -82,8 +83,8 @@ func (r *rig) measure(ctx context.Context, j job) error {
 	peer := &after[1]
 	copied, stood := r.since(after)
 	p99, worst, slowest := latencies(s.Timeline[second(0):second(took+aftermath)])
-	fmt.Printf("%-8s %8.2f %8.2f %8.2f %12.2f %10d %15d %15.1f %13.1f %16.1f %8d %8d %6d\n", j.name, float64(peer.MemoryBytes-peer.LogBytes)/1e9,
-		float64(after[0].JournalBytes)/1e9, took.Seconds(), min(first, took).Seconds(), copied/1e6, stood.Milliseconds(), p99, worst, slowest, refused, aborted, s.Wrong)
+	fmt.Printf("%-8s %8.2f %8.2f %8.2f %12.2f %6.1f %10d %15d %15.1f %13.1f %16.1f %8d %8d %6d\n", j.name, float64(peer.MemoryBytes-peer.LogBytes)/1e9,
+		float64(after[0].JournalBytes)/1e9, took.Seconds(), min(first, took).Seconds(), worked.Seconds(), copied/1e6, stood.Milliseconds(), p99, worst, slowest, refused, aborted, s.Wrong)
 	if s.Wrong > 0 {
 		return fmt.Errorf("wrong answers: %v", s.Notes)
 	}
@@ -106,6 +107,18 @@ func (r *rig) timeFirstShard(ctx context.Context) func() time.Duration {
 	return func() time.Duration {
 		stop()
 		return <-took
+	}
+}
+
+// timeWork's result tells how much processor time the repaired node has used since, its calls included.
+func (r *rig) timeWork(ctx context.Context) func() time.Duration {
+	before, _ := survey.Plain().Report(ctx, r.repaired.HTTP)
+	return func() time.Duration {
+		now, _ := survey.Plain().Report(ctx, r.repaired.HTTP)
+		if now.Started.Equal(before.Started) {
+			now.Worked -= before.Worked
+		}
+		return now.Worked.Duration()
 	}
 }
 
