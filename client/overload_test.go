@@ -75,7 +75,10 @@ func TestAnOverloadedClientThatGetsNoAnswersGoesOnTurningSessionsAway(t *testing
 		time.Sleep(time.Second)
 		wantError(t, c.Del(client.WithSession(ctx, client.NewSession()), "k"), client.ErrTurnedAway)
 		callers.Wait()
-		time.Sleep(time.Second)
+		for range 40 { // quick answers end the overload
+			time.Sleep(100 * time.Millisecond)
+			must(t, get(ctx, c, "k")())
+		}
 		must(t, c.Del(client.WithSession(ctx, client.NewSession()), "k"))
 	})
 }
