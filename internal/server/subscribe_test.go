@@ -83,7 +83,7 @@ func TestMessagesReachEachKindOfSubscriberInAnotherRegion(t *testing.T) {
 		expectSilence(t, c)
 		c.Expect("GET a", "_")
 
-		time.Sleep(4 * time.Minute)
+		time.Sleep(70 * time.Second) // a hub, and then its shards, each keep a channel for less than half of that
 		for addr, s := range cluster.all {
 			if status := s.backend().Status(); status.Feed.Topics+status.Feed.LogBytes != 0 {
 				t.Errorf("long after the last subscription, %s has %+v", addr, status.Feed)
