@@ -46,6 +46,7 @@ func (h *held) trials() (trials []byte) {
 		if first, _ := h.span(i); read.command != nil {
 			trials = keycmd.AppendTrial(trials, h.keys[first], read.command)
 		}
+		trials = append(trials, trialsOf(read.transaction)...)
 	}
 	return trials
 }

@@ -170,6 +170,10 @@ func (c *conn) setName(name []byte) error {
 }
 
 func (c *conn) client(args [][]byte) error {
+	if is(args[1], "CACHING") && len(args) == 3 { // rueidis sends one before each of a run of reads
+		return c.clientCaching(args[2])
+	}
+	c.runHeld()
 	switch sub, n := args[1], len(args)-2; {
 	case is(sub, "ID") && n == 0:
 		c.out = resp.AppendInt(c.out, c.id)
@@ -196,8 +200,6 @@ func (c *conn) client(args [][]byte) error {
 		return c.ok(nil)
 	case is(sub, "TRACKING") && n > 0:
 		return c.clientTracking(args[2:])
-	case is(sub, "CACHING") && n == 1:
-		return c.clientCaching(args[2])
 	default:
 		return unknownSubcommand(args)
 	}

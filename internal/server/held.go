@@ -24,6 +24,8 @@ type held struct {
 	reads     []heldRead
 	writes    []queued
 	decisions heldDecisions
+	// said has the replies that need no node, such as QUEUED, and that follow the last read or decision.
+	said []byte
 	// bytes is the size of the writes' keys and values, or of the decisions.
 	bytes int
 	// homes are those of the writes' keys.
@@ -37,6 +39,14 @@ type heldRead struct {
 	command []byte
 	// describe, if set, answers from all that the keys hold but their values.
 	describe func([]gateway.Result)
+	// transaction, if set, has the commands of an EXEC.
+	transaction []queued
+	// after has the replies that come just before its own.
+	after []byte
+}
+
+func (r heldRead) isGet() bool {
+	return !r.array && r.command == nil && r.describe == nil && r.transaction == nil && r.after == nil
 }
 
 func (r heldRead) needsValues() bool { return r.describe == nil }
@@ -65,12 +75,23 @@ func (c *plainSession) holdRead(keys [][]byte, read heldRead) error {
 		c.runHeld()
 	}
 	c.hold(keys)
+	read.after, h.said = h.said, nil
 	h.reads = append(h.reads, read)
 	// The window bounds the memory of replies.
 	if len(h.reads) >= min(maxHeld, c.room) {
 		c.runHeld()
 	}
 	return nil
+}
+
+// say gives a reply that needs no node, behind those of any reads or decisions that are held.
+func (c *plainSession) say(reply string) {
+	if h := &c.held; len(h.reads)+len(h.decisions.list) > 0 {
+		h.said = append(h.said, reply...)
+	} else {
+		c.runHeld()
+		c.out = append(c.out, reply...)
+	}
 }
 
 func (c *plainSession) runHeld() {
@@ -83,13 +104,14 @@ func (c *plainSession) runHeld() {
 	case len(h.decisions.list) > 0:
 		c.runDecisions()
 		c.countRun()
-	case slices.ContainsFunc(h.reads, func(r heldRead) bool { return r.array || r.command != nil || !r.needsValues() }):
+	case slices.ContainsFunc(h.reads, func(r heldRead) bool { return !r.isGet() }):
 		c.runMixedReads()
 		c.countRun()
 	default:
 		c.runReads(h.keys)
 		c.countRun()
 	}
+	c.out = append(c.out, h.said...)
 	*h = held{keys: emptied(h.keys), commands: h.commands[:0], ends: h.ends[:0], reads: emptied(h.reads), writes: emptied(h.writes)}
 }
 

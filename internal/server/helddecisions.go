@@ -26,8 +26,6 @@ type heldDecisions struct {
 	// model is the command that the others are like, unless they are mixed.
 	model []byte
 	mixed bool
-	// said has the replies of the MULTI and QUEUED that follow the last.
-	said []byte
 }
 
 type heldDecision struct {
@@ -64,7 +62,8 @@ func (c *plainSession) holdDecision(key, command []byte) error {
 		c.runHeld()
 	}
 	c.hold(keys)
-	h.decisions.add(keys, command)
+	h.decisions.add(keys, command, h.said)
+	h.said = nil
 	h.bytes += len(command)
 	return nil
 }
@@ -114,7 +113,7 @@ func (d *heldDecisions) takes(keys [][]byte, command []byte) bool {
 	return !d.mixed && keycmd.Alike(d.model, command)
 }
 
-func (d *heldDecisions) add(keys [][]byte, command []byte) {
+func (d *heldDecisions) add(keys [][]byte, command, after []byte) {
 	own := d.find(keys)
 	switch {
 	case d.model == nil:
@@ -127,7 +126,7 @@ func (d *heldDecisions) add(keys [][]byte, command []byte) {
 	}
 	call := &d.calls[own]
 	call.commands, call.bytes, call.reaches = append(call.commands, command), call.bytes+len(command), call.reaches || reaches(keys, command)
-	d.list, d.said = append(d.list, heldDecision{command, own, d.said}), nil
+	d.list = append(d.list, heldDecision{command, own, after})
 }
 
 func (d *heldDecisions) addCall(keys [][]byte) (place int) {
@@ -139,16 +138,6 @@ func (d *heldDecisions) addCall(keys [][]byte) (place int) {
 		d.byTag[string(keyspace.Tag(keys[0]))] = place
 	}
 	return place
-}
-
-// say gives a reply that needs no node, behind those of any decisions that are held.
-func (c *plainSession) say(reply string) {
-	if d := &c.held.decisions; len(d.list) > 0 {
-		d.said = append(d.said, reply...)
-	} else {
-		c.runHeld()
-		c.out = append(c.out, reply...)
-	}
 }
 
 func (c *plainSession) runDecisions() {
@@ -174,7 +163,6 @@ func (c *plainSession) runDecisions() {
 			c.makeRoom()
 		}
 	}
-	c.out = append(c.out, d.said...)
 	for i := range d.calls {
 		if call := &d.calls[i]; call.request != nil && call.err == nil {
 			call.request.free()

@@ -31,7 +31,12 @@ func (c *plainSession) runMixedReads() {
 	// If no one shard was to blame, asking again would only use each command's time twice.
 	refused := unanswered != nil && !slices.Contains(unanswered, true)
 	for i, read := range h.reads {
+		c.out = append(c.out, read.after...)
 		switch first, end := h.span(i); {
+		case together && read.transaction != nil:
+			if err := c.inRoom(func(room int) int { return c.answerQueued(read.transaction, r.Results[first:end], room) }); err != nil {
+				c.fail(err.Error())
+			}
 		case together && read.command != nil:
 			call := callOn(h.keys[first:end], r.Results[first:end], read.command, c.host.Now())
 			if err := c.inRoom(func(room int) int { return c.answerOutcome(call, stateOf(&r.Results[first]), room) }); err != nil {
@@ -45,7 +50,7 @@ func (c *plainSession) runMixedReads() {
 		default:
 			c.readAlone(read, h.keys[first:end])
 		}
-		if read.command != nil && len(c.out) > smallBytes { // its reply may be far larger than the value
+		if (read.command != nil || read.transaction != nil) && len(c.out) > smallBytes { // its reply may be far larger than the value
 			c.makeRoom()
 		}
 	}
@@ -89,6 +94,11 @@ func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 	switch {
 	case !read.needsValues():
 		if err := c.inspect(keys, read.describe); err != nil {
+			c.fail(err.Error())
+		}
+	case read.transaction != nil:
+		trials := func() []byte { return trialsOf(read.transaction) }
+		if err := c.withValuesInRoom(keys, trials, func(r []gateway.Result, room int) int { return c.answerQueued(read.transaction, r, room) }); err != nil {
 			c.fail(err.Error())
 		}
 	case read.command != nil:

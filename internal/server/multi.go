@@ -204,7 +204,8 @@ func (c *plainSession) exec([][]byte) error {
 	}
 	c.multi, c.watched = nil, nil
 	err := authorizeQueued(c.user.Load(), m.queue)
-	if !m.decides || w != nil || m.publishes {
+	onlyReads := !m.decides && len(m.queue) > 0 && m.queue[0].verb.onlyReads()
+	if !m.decides && !onlyReads || w != nil || m.publishes {
 		c.runHeld()
 	}
 	switch {
@@ -216,7 +217,7 @@ func (c *plainSession) exec([][]byte) error {
 		return c.holdTransaction(&m.oneTag)
 	case m.decides:
 		err = c.execDecision(m, w)
-	case len(m.queue) > 0 && m.queue[0].verb.onlyReads():
+	case onlyReads:
 		return c.execReads(m.queue)
 	default:
 		if err = c.execWrites(m.queue); errors.Is(err, errRetimesDecided) && m.oneTag.obstacle == nil {
@@ -333,10 +334,9 @@ func (c *plainSession) execReads(queue []queued) error {
 	}
 	switch {
 	case !slices.ContainsFunc(queue, func(q queued) bool { return q.verb == readVerb }):
-		return c.inspect(keys, func(results []gateway.Result) { c.answerQueued(queue, results, keyspace.MaxReadBytes) })
+		return c.holdInspection(keys, func(results []gateway.Result) { c.answerQueued(queue, results, keyspace.MaxReadBytes) })
 	case c.untracked:
 		return refusal("client-side caching", noTracking)
 	}
-	trials := func() []byte { return trialsOf(queue) }
-	return c.withValuesInRoom(keys, trials, func(results []gateway.Result, room int) int { return c.answerQueued(queue, results, room) })
+	return c.holdRead(keys, heldRead{transaction: queue})
 }

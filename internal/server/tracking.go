@@ -188,7 +188,8 @@ func (c *conn) clientCaching(answer []byte) error {
 		return errors.New("ERR CLIENT CACHING YES is only valid in OPTIN mode, and CLIENT CACHING NO in OPTOUT mode")
 	}
 	c.ear.tracking.caching = true
-	return c.ok(nil)
+	c.say("+OK\r\n")
+	return nil
 }
 
 // trackCommand precedes one that is about to run, and not to be queued.

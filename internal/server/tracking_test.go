@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
@@ -121,5 +122,34 @@ func TestAScriptHearsLateOfNewValuesAndAtOnceOfADelete(t *testing.T) {
 			}
 			expectSilence(t, c)
 		}
+	})
+}
+
+func TestPipelinedTransactionsThatReadShareTheirRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startVirtual(t, "")
+		c, writer := cluster.dialTracking("OPTIN"), cluster.dialNode(0, 1)
+		writer.Expect("SET k1 one", "+OK")
+		writer.Expect("HSET h f v", ":1")
+		time.Sleep(time.Second)
+		misses := func(n int) time.Duration {
+			began, text := time.Now(), ""
+			for i := range n {
+				text += fmt.Sprintf("CLIENT CACHING YES\r\nMULTI\r\nPTTL k%d\r\nGET k%[1]d\r\nEXEC\r\n", i)
+			}
+			c.Send(text + "MULTI\r\nEXISTS h\r\nEXEC\r\nGET k1\r\nMULTI\r\nGET h\r\nHGET h f\r\nEXEC\r\nMULTI\r\nGET\r\nEXEC\r\nGET k0\r\nMULTI\r\n")
+			for i := range n {
+				expectNext(t, c, "+OK", "+OK", "+QUEUED", "+QUEUED", [...]string{"*[:-2 _]", "*[:-1 $one]"}[bit(i == 1)])
+			}
+			expectNext(t, c, "+OK", "+QUEUED", "*[:1]", "$one", "+OK", "+QUEUED", "+QUEUED", "*[-"+keycmd.ErrWrongType.Error()+" $v]",
+				"+OK", "-ERR wrong number of arguments for 'get' command", "-"+errAborted.Error(), "_", "+OK")
+			c.Expect("DISCARD", "+OK")
+			return time.Since(began)
+		}
+		if few, many := misses(2), misses(40); many > 2*few {
+			t.Errorf("2 took %v, and 40 took %v", few, many)
+		}
+		writer.Expect("SET k39 1", "+OK")
+		expectNext(t, c, invalidation("k39"))
 	})
 }
