@@ -1,11 +1,13 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/protocol/feed"
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -23,6 +25,8 @@ type audience struct {
 	patterns []*subscription
 	// tracked has the interests of single keys.
 	tracked map[string]*interest
+	// crowdedOut counts those that the node has had no room for, since room was last made.
+	crowdedOut int
 
 	// told are the ears with a batch, and toldBytes about the most that one has.
 	told      []*ear
@@ -117,6 +121,7 @@ func (a *audience) take(n *feed.News, spent []*feed.Interest) []*feed.Interest {
 	}
 	switch in := n.Interest.Tag.(*interest); {
 	case !in.Prefix:
+		a.crowdedOut += bit(errors.Is(n.Err, gateway.ErrBusy))
 		if a.tracked[in.Name] == in && a.invalidateKey(in, n.KeyChange) {
 			return append(spent, n.Interest)
 		}

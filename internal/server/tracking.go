@@ -239,15 +239,18 @@ func (c *conn) trackKeys(keys [][]byte, how keyTracking) {
 	}
 }
 
-// makeRoomToTrack invalidates some keys, if the node would track too many.
+// makeRoomToTrack invalidates some keys, if the node would track too many. Those that nobody reads any more would otherwise stay for good.
 func (a *audience) makeRoomToTrack(h Backend, more int) {
-	if len(a.tracked)+more <= maxTrackedKeys {
+	const together = 256
+	excess := max(len(a.tracked)+more-maxTrackedKeys, a.crowdedOut/together)
+	if excess <= 0 {
 		return
 	}
 	var spent []*feed.Interest
+	a.crowdedOut = 0
 	for _, in := range a.tracked {
 		a.invalidateKey(in, nil)
-		if spent = append(spent, &in.Interest); len(a.tracked)+more <= maxTrackedKeys-maxTrackedKeys/256 {
+		if spent = append(spent, &in.Interest); len(spent) >= excess+together/8 {
 			break
 		}
 	}

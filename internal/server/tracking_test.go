@@ -153,3 +153,25 @@ func TestPipelinedTransactionsThatReadShareTheirRound(t *testing.T) {
 		expectNext(t, c, invalidation("k39"))
 	})
 }
+
+func TestANodeThatTracksTooManyKeysInvalidatesSome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startVirtual(t)
+		c, invalidated := cluster.dialTracking(""), 0
+		const together = 4000
+		read := 0
+		for ; read <= maxTrackedKeys; read += together {
+			words := []string{"EXISTS"}
+			for i := range together {
+				words = append(words, fmt.Sprint(read+i))
+			}
+			c.Do(words...)
+		}
+		for v := c.Do("PING"); v.Kind == resp.Push; v = c.Reply() {
+			invalidated++
+		}
+		if kept := len(cluster.servers[1].audience.tracked); kept > maxTrackedKeys || kept+invalidated != read {
+			t.Errorf("of %d keys it tracks %d, and has invalidated %d", read, kept, invalidated)
+		}
+	})
+}

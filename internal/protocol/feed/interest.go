@@ -77,7 +77,7 @@ func (f *Feed) Listen(interests []*Interest) token.Token {
 
 func (f *Feed) listen(in *Interest, from *wire.Position) {
 	name, err := f.streamOfInterest(in)
-	if err == nil && (f.topics >= maxTopics/2 || !in.Prefix && f.topics >= maxTopics/4) { // tracking leaves room for the rest
+	if err == nil && (f.topics >= maxTopics/2 || !in.Prefix && f.topics >= maxTopics*3/8) { // tracking leaves room for the rest
 		err = errTooMany
 	}
 	if err != nil {

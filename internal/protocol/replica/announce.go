@@ -54,7 +54,7 @@ func (s *reads) withAnnounced(req *wire.Request) *wire.Request {
 	}
 	announced, shown := s.group.announced, s.floor()
 	s.env.Clamp(&announced)
-	if shown.Limit(&s.watermark); shown.Covers(&announced) {
+	if shown.Limit(&s.watermark); shown.Covers(&announced) && !s.gap.Entered(&announced) { // within a gap, only a token lifts the view
 		return req
 	}
 	raised := *req
