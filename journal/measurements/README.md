@@ -2,14 +2,16 @@
 
 # Measurements
 
-18 entries of [the journal](../README.md).
+20 entries of [the journal](../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
+| [A booking's calls, traced on sixty machines](a-bookings-calls-traced.md) | every call and wait of typical and slow bookings at the peak, and why roaming made them slower | current |
 | [A kill at the peak, on sixty machines](a-kill-at-the-peak-on-sixty-machines.md) | why a machine's death at 4.4 million operations a second aborts bookings, and where nodes spend their time | fixed |
 | [Breaking the short paths and homes](breaking-the-short-paths-and-homes.md) | an independent model's attempt to make pools, shared reads, images, conversion and homes give a wrong answer | open |
 | [Breaking vouches, deadlines and watches](breaking-vouches-deadlines-and-watches.md) | an independent model's attempt to make three-message writes, opaque tokens, shared decisions, watches and moves off a starved node give a wrong answer | current |
 | [Checks of 4c0be370](checks-of-4c0be370.md) | the last checks of the fixes, and timed tests beside a busy disk | open |
+| [Faults at the peak on sixty machines](faults-at-the-peak-on-sixty-machines.md) | 600 nodes at four fifths of their load, through a wiped machine, a cut region, a jump in load and starved machines | open |
 | [Figures on one machine](figures-on-one-machine.md) | every run beside Valkey, with its commit | current |
 | [Figures on sixty machines](figures-on-sixty-machines.md) | 600 nodes under load and faults | open |
 | [The first version](first-version.md) | the first figures | replaced by [later figures](figures-on-one-machine.md) |

@@ -2,11 +2,12 @@
 
 # Bugs: decisions and scripts
 
-25 entries of [the journal](../../README.md).
+26 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A plain decision that its own region did not show](a-decision-that-its-region-did-not-show.md) | another node missed an answered `INCR` | fixed |
+| [A delete that races a set](a-delete-that-races-a-set.md) | a plain `DEL` got `TIMEOUT` with no fault when a `SET` of its key overtook it; erasures in the receipts | fixed |
 | [A halt blamed the replicas](a-halt-that-blamed-the-replicas.md) | the wrong error for a plain decision | fixed |
 | [A home whose clock lags](a-home-whose-clock-lags.md) | an earlier delete that erased a hold just after a restart | open; one attempt failed |
 | [A full shard refused a pop for the push behind it](a-pop-refused-with-a-push.md) | a needless `OOM` in a pipeline | fixed |

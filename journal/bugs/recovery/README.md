@@ -2,7 +2,7 @@
 
 # Bugs: recovery and membership
 
-129 entries of [the journal](../../README.md).
+130 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -73,6 +73,7 @@
 | [A write that outran its past was refused](a-write-that-outran-its-past.md) | a refusal with no fault | fixed |
 | [Alarms for a planned move and for a cache that evicts](alarms-without-cause.md) | a planned move, and a cache that evicts | fixed |
 | [An aggregator that was cut off passed sound groups](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | fixed |
+| [An announcement inside a gap](an-announcement-inside-a-gap.md) | a plain read missed a write that a poll had announced, while its replica took a backlog | fixed |
 | [An announcement that a restart forgot](an-announcement-that-a-restart-forgot.md) | after a restart, a plain read missed a far home's write that its region had acknowledged, and the oracle excused it | open |
 | [A session read a value, and then a miss, during a recovery](an-era-ahead-of-its-loss.md) | a value and then a miss, during a recovery | fixed |
 | [An error from an old table of scopes](an-error-from-an-old-table.md) | a needless `ERR` from a node with old scopes | fixed |

@@ -10,7 +10,7 @@
 | [A fill erased one key of an atomic write](a-fill-above-an-old-mark.md) | a bulk fill that erased a late atomic write's key | fixed |
 | [A fill in a region that evicts](a-fill-in-a-region-that-evicts.md) | rows over values that other replicas had kept | replaced by [tickets-before-rows](../../decisions/commands/tickets-before-rows.md) |
 | [A fresh import over evicted values](a-fresh-import-over-evicted-values.md) | the same, by an import with no flag | fixed |
-| [A cluster that comes from an export grants a hold again](a-hold-after-an-import.md) | a hold from after the export, and rows that undid deletes | open |
+| [A cluster that comes from an export grants a hold again](a-hold-after-an-import.md) | a hold from after the export, and rows that undid deletes | fixed |
 | [A fill failed a minute after its first nodes were replaced](a-lease-at-old-addresses.md) | a fill that outlasted its first nodes | fixed |
 | [`KEYS` was refused in an idle cluster](a-listing-of-many-waits.md) | `TRYAGAIN` for `KEYS` in an idle cluster | fixed, but for a starved machine |
 | [A lost fill made replicas disagree on the next](a-lost-fill-below-a-purged-tombstone.md) | replicas that disagreed after a long cut | fixed |

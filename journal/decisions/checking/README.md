@@ -2,7 +2,7 @@
 
 # Decisions: checking
 
-39 entries of [the journal](../../README.md).
+40 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -13,6 +13,7 @@
 | [A story that bound one session by another's read](a-story-that-bound-a-stranger.md) | tests that held one session to what another had done | fixed |
 | [A sweep of the simulator after the fixes](a-sweep-after-the-fixes.md) | what the last sweeps of the simulator found | open |
 | [Checking every answer of the benchmark](benchmark-checker.md) | checking every answer under load | current |
+| [Roaming hops go to one neighbour at a time](cheaper-handoffs.md) | what `--roam` cost the machines that it measured, and how generators now hand hops over | current |
 | [Checking decisions and barriers from outside](checking-decisions-and-barriers.md) | each promise, how it was checked from outside, and which were not | current |
 | [Checking the promises from many hosts](checking-from-many-hosts.md) | checking without a common clock | current |
 | [Checking pipelines and atomic writes](checking-pipelines.md) | checking pipelines and atomic writes | open |

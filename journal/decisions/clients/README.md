@@ -2,11 +2,12 @@
 
 # Decisions: clients
 
-28 entries of [the journal](../../README.md).
+30 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
-| [A lone call wakes fewer threads](a-lone-call.md) | what one unpipelined call costs in the Go client, and why neither it nor the client's CPU was halved | open |
+| [A local cache that respects tokens, in Go alone](a-local-cache-that-respects-tokens.md) | copies in the process that keep promise 2, what they gain, and why the other clients have none | current |
+| [A lone call wakes fewer threads](a-lone-call.md) | how one unpipelined call in the Go client came to cost what a bare socket does, and why the client's CPU under load was not halved | open |
 | [A slow server's backlog stays in the client](a-window-for-each-connection.md) | calls that were given up, a client that is starved itself, and what each rule of the Go client's load control is for | current |
 | [Clients no longer read or build a token's bytes](an-opaque-token.md) | the texts that clients join in place of building tokens, the label for rows, and what earlier clients allow | current |
 | [Routing and connections in the client](client-connections.md) | routing, and sharing connections | current |
@@ -27,6 +28,7 @@
 | [Python never guesses a session](python-never-guesses.md) | sessions in generators, and Django's logout | current |
 | [Python threads beside far calls](python-threads-beside-far-calls.md) | a profile, and three trials that were not kept | open |
 | [redis-py after all its nodes were replaced](redis-py-and-drained-nodes.md) | making redis-py read the slots again | current |
+| [An overloaded client counts its calls under way](room-in-an-overload.md) | why a starved Go client let in far more sessions than it could serve, and the bound that stops it | current |
 | [A `with session:` belongs to its generator](sessions-in-generators.md) | sessions in streamed Python bodies | replaced by [python-never-guesses](python-never-guesses.md) |
 | [Silence is judged by connection](silence-by-connection.md) | how Node.js and Python tell a dead connection from a waiting call | current |
 | [Carrying a stream's session by a mark](streams-by-marks.md) | carrying a stream's session without trailers | current |

@@ -2,7 +2,7 @@
 
 # Decisions: the protocol and tokens
 
-23 entries of [the journal](../../README.md).
+25 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -13,6 +13,7 @@
 | [A lock carries its data](a-lock-carries-its-data.md) | plain decisions poll their region, so that a lock never arrives ahead of what it guards | current |
 | [A replica in parts](a-replica-in-parts.md) | recovery behind one check, and a read rule for outsiders | current |
 | [A value in each region](a-value-in-each-region.md) | `home set --each-region`, as a scope that each node takes to be its own region's | current |
+| [A message is a write, and a poll shows its past first](channels-and-tracking.md) | how `PUBLISH`, `SUBSCRIBE` and `CLIENT TRACKING` stand on the feed, with no message ahead of its data | current |
 | [Cluster time under queues](clock-under-queues.md) | keeping cluster time while links queue | current |
 | [Commands on one key](commands-on-one-key.md) | Redis's commands as pure functions, and the stored form of collections | current |
 | [Decisions: Paxos out of ordinary writes](decisions.md) | conditional writes and counters, by Paxos out of ordinary writes | open |
@@ -27,5 +28,6 @@
 | [Scripts](scripts.md) | Lua under a limit of work, and the flaws of its compiler | current |
 | [Servers stamp messages](servers-stamp-messages.md) | why a server dates each message | current |
 | [Several keys of one tag](several-keys-of-one-tag.md) | decisions on up to 16 keys, and how their results become visible together | current |
+| [The floor trails a late group](the-floor-trails-a-late-group.md) | how snapshots are answered within 100 ms while a crash leaves a starved replica in every quorum | current |
 | [Why a check on one shard, with a 2-of-3 watermark](why-this-protocol.md) | why a read checks one shard, with a watermark of two in three | current |
 | [Wrong wall clocks, and suspended machines](wrong-wall-clocks.md) | wrong clocks and suspended machines | replaced in part by [waiting-for-witnesses](../restarts/waiting-for-witnesses.md) |

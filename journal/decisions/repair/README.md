@@ -2,12 +2,13 @@
 
 # Decisions: links and repair
 
-26 entries of [the journal](../../README.md).
+27 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
 | [A share for repair](a-share-for-repair.md) | one queue and one share for backlogs and copies | open |
 | [A slow link gets a detour](a-slow-link.md) | how replicas find that a third region has their writes sooner, and why two of three streams make way | current |
+| [A starved replica yields](a-starved-replica-yields.md) | a replica whose machine cannot keep up takes other regions' writes only as it finds time, so that its group still serves after a crash | current |
 | [A busy stream between regions keeps to the relays](a-stream-that-stayed-off-the-relays.md) | why a trial of the relays ends by the bytes between two sweeps, and not by one batch's size | current |
 | [A trunk's acknowledgements ride with its data](acknowledging-with-data.md) | fewer packets between regions, and what idle lanes cost | current |
 | [Slowing writers to the pace of other regions](back-pressure.md) | holding writers to the pace of other regions | open |

@@ -2,7 +2,7 @@
 
 # Decisions: restarts and disasters
 
-13 entries of [the journal](../../README.md).
+14 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -16,6 +16,7 @@
 | [Holes in recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open, but its [16 restarts](../../bugs/recovery/many-restarts.md) are fixed |
 | [Reading while a restored region rejoins](reading-through-a-reunion.md) | a stale read and needless refusals as a restored region rejoins | current; its [early `recover`](../../bugs/recovery/recovering-under-a-restored-map.md) is fixed |
 | [Coming back: taking a seat, resuming, refounding](restarts.md) | the three ways in which a replica comes back | current, but a move is replaced by [handing-a-replica-over](../../bugs/recovery/handing-a-replica-over.md) |
+| [Serving while images load](serving-while-images-load.md) | a node starts before its images are loaded, and each shard rejoins its group as soon as its own is | current |
 | [Upgrading loaded clusters](upgrading-loaded-clusters.md) | upgrades from every release by the changelog's steps, and old clients | current |
 | [Upgrading what cannot be proved](upgrading-what-cannot-be-proved.md) | 4eca8de's killed journals, and its readers' tokens | current |
 | [Waiting for witnesses](waiting-for-witnesses.md) | which groups wait, and what ends the wait | current |

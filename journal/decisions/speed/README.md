@@ -2,7 +2,7 @@
 
 # Decisions: speed and overload
 
-45 entries of [the journal](../../README.md).
+47 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -22,6 +22,7 @@
 | [What the fixes since 4eca8de cost](cost-of-the-fixes.md) | what durability cost | open |
 | [Crowds and crafted input](crowds-and-crafted-input.md) | clients that could harm a node | current |
 | [Displacing crafted keys](displacing-crafted-keys.md) | a secret hash for keys that were made to collide | current |
+| [Replica sets ask each other in pairs](fewer-batches-for-reads.md) | asks and answers share a batch if the nodes that a node asks are those that ask it | current |
 | [From a quarter of Valkey's speed to its equal](fewer-wake-ups.md) | why wake-ups were the main cost | current |
 | [First touches](first-touches.md) | stalls on new memory, and a crowd on a new process | open |
 | [A gate for busy machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
@@ -49,5 +50,6 @@
 | [A short path for the usual read](the-usual-read.md) | reads go in frames of small items, past the machinery of other calls | current |
 | [Turning sessions away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [Serving a session only once its past has arrived](waiting-for-arrival.md) | sessions that crossed as a cut began, and could go on nowhere | current |
+| [BBR's pauses were the repairs of a healthy minute](what-outran-the-streams.md) | why streams between healthy machines fell behind every ten seconds, and how a connection now avoids that | current |
 | [What sets the tail on full machines](what-sets-the-tail.md) | priorities, rounds and moving clients, tried on full machines | open |
 | [Where a crossing between two nodes waits](where-a-crossing-waits.md) | the stages of a message between nodes at the peak, and what other rounds and schedules do to them | current |
