@@ -84,14 +84,25 @@ func Start(t testing.TB, o Options) *Cluster {
 // Home runs "waypoint home" with some arguments.
 func (c *Cluster) Home(args ...string) {
 	c.t.Helper()
+	c.operate("home", args)
+}
+
+// Scope runs "waypoint scope" likewise.
+func (c *Cluster) Scope(args ...string) {
+	c.t.Helper()
+	c.operate("scope", args)
+}
+
+func (c *Cluster) operate(command string, args []string) {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	defer cancel()
-	home := exec.CommandContext(ctx, c.options.Binary, slices.Concat([]string{"home"}, args, []string{"--dir", c.options.Dir})...)
+	cmd := exec.CommandContext(ctx, c.options.Binary, slices.Concat([]string{command}, args, []string{"--dir", c.options.Dir})...)
 	if c.options.Keys != "" {
-		home.Args = append(home.Args, "--keys", c.options.Keys)
+		cmd.Args = append(cmd.Args, "--keys", c.options.Keys)
 	}
-	if out, err := home.CombinedOutput(); err != nil {
-		c.t.Fatalf("home %q: %v\n%s", args, err, out)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		c.t.Fatalf("%s %q: %v\n%s", command, args, err, out)
 	}
 }
 
