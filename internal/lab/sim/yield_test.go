@@ -9,17 +9,17 @@ import (
 // A round trip takes the starved machine longer than a pull spans, so it falls further and further behind.
 var tooSlowToKeepUp = hunger{gap: 40 * ms, near: 150 * ms, far: 150 * ms}
 
-// lagOf returns how far a machine's replica is behind a region's writes.
-func (m *machine) lagOf(region int) stamp.Time {
+// farLag returns how far a machine is behind the first region's writes.
+func (m *machine) farLag() stamp.Time {
 	status := m.node.Status()
-	lag, _ := status.ReplicationLag(stamp.Region(region))
+	lag, _ := status.ReplicationLag(0)
 	return lag
 }
 
 func TestAReplicaThatYieldsFallsBehindAloneAndCatchesUp(t *testing.T) {
 	starved(t, tooSlowToKeepUp, asItIs, func(w *world, slow *machine, feed func()) {
-		if w.keepsUp(slow, 6*second); slow.lagOf(0) < second {
-			w.failf("it did not yield, and is only %v behind", slow.lagOf(0).Duration())
+		if w.keepsUp(slow, 6*second); slow.farLag() < second {
+			w.failf("it did not yield, and is only %v behind", slow.farLag().Duration())
 		}
 		copies := w.copies()
 		feed()
@@ -40,7 +40,7 @@ func TestTheCutPassesAReplicaThatYieldsBesideACrashedOne(t *testing.T) {
 			w.runFor(100 * ms)
 			w.visibleBy(w.regions[1][2], 0, 600*ms)
 		}
-		if slow.lagOf(0) < second {
+		if slow.farLag() < second {
 			w.failf("the starved replica kept up")
 		}
 	})
@@ -54,9 +54,20 @@ func TestAGroupThatIsAllStarvedKeepsItsStreams(t *testing.T) {
 		}
 		w.runFor(6 * second)
 		for _, m := range w.regions[1] {
-			if lag := m.lagOf(0); lag > 600*ms {
+			if lag := m.farLag(); lag > 600*ms {
 				w.failf("%v is %v behind", m, lag.Duration())
 			}
+		}
+	})
+}
+
+func TestAStarvedReplicaWaitsForItsPeersReportsAndNotForItsDisk(t *testing.T) {
+	starved(t, hunger{gap: 100 * ms, near: 60 * ms}, asItIs, func(w *world, slow *machine, feed func()) {
+		defer feed()
+		w.runFor(3 * second)
+		before := slow.disk.syncs
+		if w.runFor(3 * second); slow.disk.syncs-before > 6 {
+			w.failf("it synced %d times in 3 s", slow.disk.syncs-before)
 		}
 	})
 }

@@ -62,6 +62,7 @@ func (g *Gateway) partOf(c *usual.Call, key int) part {
 	p := part{shard: at.Shard, first: key, end: key + 1, done: c.Open&(1<<key) == 0}
 	p.to, p.sentAt, p.firstAt, p.out = at.Lane.Peer.(*peer), c.Began, c.Began, 1
 	p.firstOwn, p.queued = p.to == g.self, c.Held&(1<<key) == 0 && c.Manner&usual.Fresh == 0
+	p.kept = c.Held&(1<<key) != 0
 	if place := slices.Index(g.routes[p.shard], p.to); place >= 0 {
 		p.tried = 1 << place
 	}
@@ -124,6 +125,7 @@ func (o *entryOwner) Late(from *usual.Lane, m *wire.Reply) {
 	if reply.ID = first + uint64(key); m.Outcome != wire.Held {
 		g.onReply(from.Peer.(*peer), &reply)
 	} else if op, i := g.lookUp(reply.ID); op != nil { // from now on its age is a wait for the token
-		op.parts[i].queued = false
+		p := &op.parts[i]
+		p.queued, p.kept = false, p.to == from.Peer
 	}
 }

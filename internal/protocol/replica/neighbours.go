@@ -111,7 +111,7 @@ func (s *neighbours) middle(r stamp.Region, mine stamp.Time) stamp.Time {
 }
 
 // leavesToPeer reports whether a read at this cut should go to another replica,
-// because here it would have to wait for the backlog of a partition.
+// because here it would have to wait for the backlog of a partition, or for a starved machine.
 //
 // The regional cut goes by two replicas of each shard, so the third is usually a
 // little behind it when a partition begins. What that one lacks comes only with its
@@ -127,8 +127,9 @@ func (s *neighbours) leavesToPeer(cut *stamp.Vector) bool {
 	}
 	remote := *cut
 	remote[s.home] = 0
-	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(cut) || s.yields() && !s.watermark.Covers(&remote)
-	return awaitsBacklog && s.peerServes(cut)
+	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(cut)
+	putsOff := s.yields() && !s.watermark.Covers(&remote) || s.starvedAlone() && !s.watermark.Covers(cut)
+	return (awaitsBacklog || putsOff) && s.peerServes(cut)
 }
 
 // peerServes reports whether a live peer has said that it holds the other regions'

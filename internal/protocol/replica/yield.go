@@ -31,6 +31,12 @@ const (
 
 func (s *neighbours) yields() bool { return s.feeder != 0 }
 
+// starved reports whether it has just been far worse off than its live peers.
+func (s *neighbours) starved() bool { return s.starvedAt != 0 && s.env.Mono-s.starvedAt < starvedAfter }
+
+// starvedAlone reports whether it has two peers too, which can do without it.
+func (s *neighbours) starvedAlone() bool { return s.starved() && s.LivePeers() == 2 }
+
 // judgeHunger runs at each tick.
 func (s *neighbours) judgeHunger() {
 	if s.env.Strain < leastStrain && !s.yields() {
@@ -112,7 +118,7 @@ func (s *repair) pull(r stamp.Region) bool {
 		s.env.Counters.countRepair(Outrun)
 	}
 	span := pullSpan
-	if s.neighbours.LivePeers() < 2 && mono-s.neighbours.starvedAt < starvedAfter { // every call of the group waits for this replica
+	if s.neighbours.LivePeers() < 2 && s.neighbours.starved() { // every call of the group waits for this replica
 		span /= 8
 	}
 	if fresh || o.near.until-mine < span/2 || mono-o.near.askedAt > lease/4 || o.missed == node {
