@@ -47,6 +47,12 @@ record Caller(Engine engine, Task task) {
   }
 
   static Object[] await(Call call) {
+    try {
+      call.await();
+    } catch (InterruptedException e) {
+      call.abandon();
+      throw interrupted();
+    }
     return await(call.result(), call::abandon);
   }
 

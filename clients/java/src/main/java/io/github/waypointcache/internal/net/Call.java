@@ -50,6 +50,11 @@ public final class Call {
     return result;
   }
 
+  /** Blocks until the result is done. */
+  public void await() throws InterruptedException {
+    engine.loop().sleepers.await(result);
+  }
+
   /** Gives the call up. Once this returns, the session puts its later writes after this one. Not for the loop. */
   public void abandon() {
     if (!result.isDone()) {

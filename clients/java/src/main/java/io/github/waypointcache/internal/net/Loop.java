@@ -22,6 +22,7 @@ final class Loop implements Executor {
   private static final int TASKS_IN_A_ROUND = 4096;
 
   final Clock clock = new Clock();
+  final Sleepers sleepers = new Sleepers();
   private final Owner owner;
   private final Selector selector;
   private final Thread thread = new Thread(this::run, "waypoint-io");
@@ -105,6 +106,7 @@ final class Loop implements Executor {
     try (selector) {
       while (!stopping) {
         runWhatIsDue();
+        sleepers.wake(1);
         listen();
       }
     } catch (IOException | RuntimeException e) {
@@ -145,6 +147,7 @@ final class Loop implements Executor {
     // The next reply or tick wakes the loop soon enough for a node that has work in hand.
     needsWaking.set(lastWritten == null || !lastWritten.isBusy() || tickAt - tickedAt > Tunables.TICK);
     long wait = Math.min(tickAt, timers.isEmpty() ? tickAt : timers.peek().at) - clock.now();
+    wait = sleepers.anyDue() ? Math.min(wait, Tunables.TICK) : wait;
     if (wait > 0 && tasks.isEmpty()) {
       selector.select(onReady, (wait + Tunables.MS - 1) / Tunables.MS);
     } else {
@@ -157,5 +160,6 @@ final class Loop implements Executor {
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
     }
+    sleepers.wake(Integer.MAX_VALUE);
   }
 }
