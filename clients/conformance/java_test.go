@@ -12,19 +12,6 @@ import (
 
 // javaLacks has the stories of each feature that docs/use/java.md lists as missing.
 var javaLacks = map[string][]string{
-	"cookies": {
-		"a browser reads its own writes",
-		"a slow response does not replace a browser's later token",
-		"a script's overlapping GETs take no browser back",
-		"a hundred overlapping requests lose nothing, and fit a proxy's limits",
-		"a browser that may have dropped cookies is refused until they end",
-		"a browser keeps its writes through overlapping responses and a pause",
-		"a browser keeps its token through another site's POST",
-		"a forged cookie does no harm",
-		"a browser is not stuck after LOST",
-		"cookies may be for a whole domain",
-		"a fallback that has no time gets its cookie again",
-	},
 	"using the cache while sending a stream": {
 		"a streamed response covers its late calls in any region",
 		"a streamed request covers its late calls",
@@ -41,6 +28,7 @@ var javaLacks = map[string][]string{
 		"warming waits for its group's generation",
 	},
 	"several clusters": {
+		"a forged cookie does no harm",
 		"a task uses two clusters through one header",
 		"what a sync leaves for other clusters ends no stream",
 	},

@@ -20,7 +20,7 @@ func TestJavaProject(t *testing.T) {
 	if err := errors.Join(secure.Create(keys), secure.SetUser(keys, "shop", []string{"cart:", "fare:"}, []string{"cart:"})); err != nil {
 		t.Fatal(err)
 	}
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{""}})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true, Homed: []string{"seat:"}})
 	secured := devtest.Start(t, devtest.Options{Keys: keys, NoRace: true})
 	east, west := cluster.Node("us-east-1").Addr, cluster.Node("us-west-1").Addr
 	out := java.Maven(t, java.Dir, "install", "-Dwaypoint.east="+east, "-Dwaypoint.west="+west,
@@ -32,6 +32,7 @@ func TestJavaProject(t *testing.T) {
 		t.Errorf("the compiler warns:\n%s", strings.Join(warnings, "\n"))
 	}
 
+	t.Run("gRPC between Go and Java", func(t *testing.T) { callThroughJava(t, java, cluster) })
 	t.Run("the manual's first program", func(t *testing.T) {
 		project := writeProject(t)
 		java.Maven(t, project, "compile", "dependency:copy-dependencies")

@@ -19,6 +19,9 @@ record Caller(Engine engine, Task task) {
   record Outcome(Object[] reply, Failure failure) {}
 
   Object[] call(Command command, Patience patience) {
+    if (Thread.currentThread().isInterrupted()) { // a write that left now would only be put in doubt
+      throw interrupted();
+    }
     return await(engine.submit(task, command, patience));
   }
 

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 class CacheTest {
   private final Session session = new Session();
   private final String key = newKey();
+  /** This one has a home, as decisions need. */
+  private final String seat = "seat:" + key;
 
   @Test
   void aCallWithNoSessionFails() {
@@ -53,16 +55,17 @@ class CacheTest {
   @Test
   void aFutureFailsWithTheCallsError() {
     AsyncCache<String> cache = east().using(session).async();
-    cache.sadd(key, "ann").join();
-    assertFails(Code.WRONGTYPE, () -> cache.get(key).join());
-    assertFails(Code.WRONGTYPE, () -> cache.hget(key, "seat").join());
+    cache.sadd(seat, "ann").join();
+    assertFails(Code.WRONGTYPE, () -> cache.get(seat).join());
+    assertFails(Code.WRONGTYPE, () -> cache.hget(seat, "ann").join());
   }
 
   @Test
   void writesOfOneKeyAreMadeInTheOrderOfTheirCalls() {
     AsyncCache<String> cache = east().using(session).async();
-    cache.set(key, "0", NO_TTL);
-    List<CompletableFuture<Long>> sums = IntStream.range(0, 50).mapToObj(i -> cache.increment(key, 1, NO_TTL)).toList();
+    cache.set(seat, "0", NO_TTL);
+    List<CompletableFuture<Long>> sums = IntStream.range(0, 50).mapToObj(i -> cache.increment(seat, 1, NO_TTL))
+        .toList();
     assertEquals(IntStream.rangeClosed(1, 50).asLongStream().boxed().toList(),
         sums.stream().map(CompletableFuture::join).toList());
   }

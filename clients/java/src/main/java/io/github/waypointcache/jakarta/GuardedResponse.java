@@ -1,8 +1,7 @@
 package io.github.waypointcache.jakarta;
 
-import io.github.waypointcache.Session;
-import io.github.waypointcache.internal.io.GuardedWriter;
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.GuardedWriter;
+import io.github.waypointcache.internal.web.ResponseGuard;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
@@ -90,9 +89,7 @@ final class GuardedResponse extends HttpServletResponseWrapper {
       guard.around(change::run);
     } else {
       change.run();
-      if (Session.HEADER.equalsIgnoreCase(name)) { // as when a proxy copies its callee's headers
-        guard.reset();
-      }
+      guard.reset();
     }
   }
 

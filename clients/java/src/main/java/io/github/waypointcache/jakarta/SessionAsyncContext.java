@@ -1,6 +1,6 @@
 package io.github.waypointcache.jakarta;
 
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.ResponseGuard;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;

@@ -1,9 +1,9 @@
 package io.github.waypointcache.jakarta;
 
 import io.github.waypointcache.Incoming;
-import io.github.waypointcache.internal.io.FollowedInput;
-import io.github.waypointcache.internal.io.FollowedReader;
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.FollowedInput;
+import io.github.waypointcache.internal.web.FollowedReader;
+import io.github.waypointcache.internal.web.ResponseGuard;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ReadListener;
 import jakarta.servlet.ServletException;

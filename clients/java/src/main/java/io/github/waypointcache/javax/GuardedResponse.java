@@ -1,9 +1,8 @@
 // Made by copy-to-javax from jakarta/GuardedResponse.java, which is the one to edit.
 package io.github.waypointcache.javax;
 
-import io.github.waypointcache.Session;
-import io.github.waypointcache.internal.io.GuardedWriter;
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.GuardedWriter;
+import io.github.waypointcache.internal.web.ResponseGuard;
 import javax.servlet.ServletOutputStream;
 import javax.servlet.WriteListener;
 import javax.servlet.http.HttpServletResponse;
@@ -91,9 +90,7 @@ final class GuardedResponse extends HttpServletResponseWrapper {
       guard.around(change::run);
     } else {
       change.run();
-      if (Session.HEADER.equalsIgnoreCase(name)) { // as when a proxy copies its callee's headers
-        guard.reset();
-      }
+      guard.reset();
     }
   }
 

@@ -1,7 +1,7 @@
 // Made by copy-to-javax from jakarta/SessionAsyncContext.java, which is the one to edit.
 package io.github.waypointcache.javax;
 
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.ResponseGuard;
 import javax.servlet.AsyncContext;
 import javax.servlet.AsyncEvent;
 import javax.servlet.AsyncListener;

@@ -2,9 +2,9 @@
 package io.github.waypointcache.javax;
 
 import io.github.waypointcache.Incoming;
-import io.github.waypointcache.internal.io.FollowedInput;
-import io.github.waypointcache.internal.io.FollowedReader;
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.FollowedInput;
+import io.github.waypointcache.internal.web.FollowedReader;
+import io.github.waypointcache.internal.web.ResponseGuard;
 import javax.servlet.AsyncContext;
 import javax.servlet.ReadListener;
 import javax.servlet.ServletException;

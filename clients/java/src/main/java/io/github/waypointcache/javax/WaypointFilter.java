@@ -1,11 +1,11 @@
 // Made by copy-to-javax from jakarta/WaypointFilter.java, which is the one to edit.
 package io.github.waypointcache.javax;
 
-import io.github.waypointcache.Incoming;
 import io.github.waypointcache.Scope;
 import io.github.waypointcache.Session;
 import io.github.waypointcache.WaypointException;
-import io.github.waypointcache.internal.io.ResponseGuard;
+import io.github.waypointcache.internal.web.ResponseGuard;
+import io.github.waypointcache.internal.web.Visit;
 import javax.servlet.DispatcherType;
 import javax.servlet.Filter;
 import javax.servlet.FilterChain;
@@ -16,13 +16,12 @@ import javax.servlet.http.HttpServletRequest;
 import javax.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
  * Runs each request in its caller's session, and sends the token back. A request with a damaged token gets 400, as does
- * one with none, unless it is for an entry point.
+ * one with none, unless it is for an entry point. There a browser's token is kept in cookies, for a minute.
  *
  * <p>Register it first, with async support, for the dispatcher types REQUEST, ASYNC and ERROR. The token leaves when
  * the response is committed: at a flush, after 64 KiB, or when the handler ends. The session's calls then fail with
@@ -33,15 +32,32 @@ public final class WaypointFilter implements Filter {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Predicate<HttpServletRequest> isEntryPoint;
+  /** Null for no cookies, and empty for those of each request's own host. */
+  private final String cookieDomain;
 
   /** Makes a filter for a service in which no task begins. */
   public WaypointFilter() {
     this(request -> false);
   }
 
-  /** Makes a filter that starts a new session for a request that has no token, if it is for an entry point. */
+  /** Makes a filter that takes a request with no token for a browser's, if it is for an entry point. */
   public WaypointFilter(Predicate<HttpServletRequest> isEntryPoint) {
+    this(isEntryPoint, "");
+  }
+
+  private WaypointFilter(Predicate<HttpServletRequest> isEntryPoint, String cookieDomain) {
     this.isEntryPoint = Objects.requireNonNull(isEntryPoint);
+    this.cookieDomain = cookieDomain;
+  }
+
+  /** Returns a filter that shares a browser's token among the hosts of a domain, such as {@code example.com}. */
+  public WaypointFilter withCookieDomain(String domain) {
+    return new WaypointFilter(isEntryPoint, Visit.checkedDomain(domain));
+  }
+
+  /** Returns a filter that sets no cookies. A browser's request may then miss what its last one wrote. */
+  public WaypointFilter withoutCookies() {
+    return new WaypointFilter(isEntryPoint, null);
   }
 
   /**
@@ -68,7 +84,7 @@ public final class WaypointFilter implements Filter {
     } else if (guard != null && type == DispatcherType.ASYNC) {
       serve(guard, request, response, chain);
     } else if (guard != null && type == DispatcherType.ERROR && !response.isCommitted()) {
-      serve(guard(guard.incoming().again(), request, response), request, response, chain);
+      serve(guard.forErrorPage(new PlainResponse(response)), request, response, chain);
     } else {
       chain.doFilter(request, response);
     }
@@ -76,10 +92,10 @@ public final class WaypointFilter implements Filter {
 
   private void accept(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
-    List<String> tokens = Collections.list(request.getHeaders(Session.HEADER));
-    Incoming incoming;
+    Visit visit;
     try {
-      incoming = Incoming.accept(tokens, tokens.isEmpty() && isEntryPoint.test(request));
+      visit = new Visit(request.getMethod(), name -> Collections.list(request.getHeaders(name)),
+          () -> isEntryPoint.test(request), cookieDomain);
     } catch (WaypointException e) {
       response.setStatus(HttpServletResponse.SC_BAD_REQUEST);
       response.setContentType("text/plain");
@@ -89,23 +105,12 @@ public final class WaypointFilter implements Filter {
     if (response.getBufferSize() < BUFFER_BYTES) {
       response.setBufferSize(BUFFER_BYTES);
     }
-    serve(guard(incoming, request, response), request, response, chain);
-  }
-
-  private static ResponseGuard guard(Incoming incoming, HttpServletRequest request, HttpServletResponse response) {
-    String senders = String.join(", ", Collections.list(request.getHeaders(Incoming.SENDER_HEADER)));
-    ResponseGuard guard = new ResponseGuard(incoming, response::isCommitted, token -> {
-      response.setHeader(Session.HEADER, token);
-      if (!senders.isEmpty()) {
-        response.setHeader(Incoming.SENDER_HEADER, senders);
-      }
-    });
-    request.setAttribute(GUARD, guard);
-    return guard;
+    serve(new ResponseGuard(visit, new PlainResponse(response)), request, response, chain);
   }
 
   private static void serve(ResponseGuard guard, HttpServletRequest request, HttpServletResponse response,
       FilterChain chain) throws IOException, ServletException {
+    request.setAttribute(GUARD, guard);
     GuardedResponse guarded = new GuardedResponse(response, guard);
     SessionRequest followed = new SessionRequest(request, guarded, guard);
     Scope scope = guard.incoming().session().enter();

@@ -3,7 +3,7 @@ package io.github.waypointcache.spring;
 import io.github.waypointcache.Outgoing;
 import io.github.waypointcache.Session;
 import io.github.waypointcache.WaypointException;
-import io.github.waypointcache.internal.io.FollowedInput;
+import io.github.waypointcache.internal.web.FollowedInput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;

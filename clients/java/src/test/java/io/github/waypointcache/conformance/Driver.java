@@ -8,6 +8,7 @@ import io.github.waypointcache.WaypointException;
 import io.github.waypointcache.conformance.Step.Program;
 import io.github.waypointcache.jakarta.WaypointFilter;
 import io.github.waypointcache.support.Servers;
+import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -32,7 +33,11 @@ public final class Driver extends HttpServlet {
   private Driver() {}
 
   public static void main(String[] args) throws Exception {
-    WaypointFilter filter = new WaypointFilter(request -> request.getRequestURI().equals("/enter"));
+    WaypointFilter usual = new WaypointFilter(request -> request.getRequestURI().equals("/enter"));
+    WaypointFilter forDomain = new WaypointFilter(request -> true).withCookieDomain("larkspur.test");
+    Filter filter = (request, response, chain) ->
+        (((HttpServletRequest) request).getRequestURI().equals("/domain") ? forDomain : usual)
+            .doFilter(request, response, chain);
     System.out.println(Servers.tomcat(Path.of(args[0]), filter, new Driver()).url());
     System.in.transferTo(OutputStream.nullOutputStream());
     System.exit(0);

@@ -4,7 +4,6 @@ import static io.github.waypointcache.Cache.NO_TTL;
 import static io.github.waypointcache.support.Cluster.assertFails;
 import static io.github.waypointcache.support.Cluster.east;
 import static io.github.waypointcache.support.Cluster.west;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -29,14 +28,11 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -154,8 +150,7 @@ class GrpcTest {
   private void serve(MethodType type, ServerCallHandler<String, String> handler,
       WaypointServerInterceptor... interceptors)
       throws IOException {
-    method = MethodDescriptor.newBuilder(new Text(), new Text()).setType(type).setFullMethodName("shop.Pricing/Quote")
-        .build();
+    method = Text.method(type, "shop.Pricing/Quote");
     ServerServiceDefinition service = ServerServiceDefinition.builder("shop.Pricing").addMethod(method, handler)
         .build();
     server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
@@ -190,18 +185,6 @@ class GrpcTest {
     @Override
     public void onCompleted() {
       ended.complete(null);
-    }
-  }
-
-  private static final class Text implements MethodDescriptor.Marshaller<String> {
-    @Override
-    public InputStream stream(String value) {
-      return new ByteArrayInputStream(value.getBytes(UTF_8));
-    }
-
-    @Override
-    public String parse(InputStream in) {
-      return new Scanner(in, UTF_8).nextLine();
     }
   }
 }

@@ -8,6 +8,6 @@ import java.nio.file.Path;
 class TomcatTest extends FilterContract {
   @Override
   protected Running start(Path dir) throws Exception {
-    return Servers.tomcat(dir, new WaypointFilter(request -> request.getServletPath().equals("/enter")), new Pricing());
+    return Servers.tomcat(dir, new WaypointFilter(request -> isEntryPoint(request.getServletPath())), new Pricing());
   }
 }

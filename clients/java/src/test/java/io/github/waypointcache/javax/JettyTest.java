@@ -18,7 +18,7 @@ class JettyTest extends FilterContract {
     Server jetty = new Server(new InetSocketAddress("127.0.0.1", 0));
     ServletContextHandler context = new ServletContextHandler(jetty, "/");
     context.addServlet(new ServletHolder(new Pricing()), "/");
-    FilterHolder filter = new FilterHolder(new WaypointFilter(request -> request.getServletPath().equals("/enter")));
+    FilterHolder filter = new FilterHolder(new WaypointFilter(request -> isEntryPoint(request.getServletPath())));
     context.addFilter(filter, "/*", EnumSet.allOf(DispatcherType.class));
     ErrorPageErrorHandler errors = new ErrorPageErrorHandler();
     errors.addErrorPage(410, "/gone");

@@ -8,6 +8,7 @@ import io.github.waypointcache.WaypointException;
 import javax.servlet.AsyncContext;
 import javax.servlet.DispatcherType;
 import javax.servlet.ServletException;
+import javax.servlet.http.Cookie;
 import javax.servlet.http.HttpServlet;
 import javax.servlet.http.HttpServletRequest;
 import javax.servlet.http.HttpServletResponse;
@@ -26,6 +27,7 @@ final class Pricing extends HttpServlet {
     switch (request.getServletPath()) {
       case "/read", "/enter" -> response.getWriter().print(east().get(key).orElse("nil"));
       case "/read-body" -> response.getWriter().print(east().get(request.getReader().readLine()).orElse("nil"));
+      case "/page", "/public" -> page(request, response, key);
       case "/plain", "/gone" -> discount(key);
       case "/unawaited" -> east().async().set(key, "399", NO_TTL);
       case "/error-page" -> response.sendError(HttpServletResponse.SC_GONE);
@@ -49,6 +51,17 @@ final class Pricing extends HttpServlet {
       case "/forward" -> request.getRequestDispatcher("/plain?other-" + key).forward(request, response);
       default -> throw new ServletException("as the test has it");
     }
+  }
+
+  /** Its cookie is set twice, and its headers come late. */
+  private static void page(HttpServletRequest request, HttpServletResponse response, String key) throws IOException {
+    east().set(key, "480", NO_TTL);
+    response.getWriter().print("page");
+    response.addCookie(new Cookie("login", "ann"));
+    discount(key);
+    response.getWriter().print("page");
+    response.setHeader("Cache-Control", request.getServletPath().equals("/public") ? "public, max-age=60" : "private");
+    response.flushBuffer();
   }
 
   private static void goAsync(HttpServletRequest request, String key) {

@@ -34,6 +34,10 @@ public abstract class FilterContract {
 
   protected abstract Running start(Path dir) throws Exception;
 
+  protected static boolean isEntryPoint(String path) {
+    return List.of("/enter", "/page", "/public").contains(path);
+  }
+
   @BeforeAll
   void startServer(@TempDir Path dir) throws Exception {
     Cluster.east();
@@ -98,6 +102,16 @@ public abstract class FilterContract {
   }
 
   @Test
+  void aBrowserGetsOneCookieWithItsLastWriteUnlessThePageIsPublic() throws Exception {
+    String key = newKey();
+    List<String> cookies = cookiesOf(request("page", key).header("Cookie", "wp.garbage=1; wp.w-1-0=1; wp-stream.x=1"));
+    assertEquals(List.of("login=ann"), cookies.subList(0, cookies.size() - 1));
+    Session session = Session.fromToken(cookies.get(1).replaceAll("^wp\\.|=1$", ""));
+    assertEquals(Optional.of("399"), west().using(session).get(key));
+    assertEquals(List.of("login=ann"), cookiesOf(request("public", key)));
+  }
+
+  @Test
   void aRestTemplateCarriesTheTokenBothWays() {
     RestTemplate rest = new RestTemplate();
     rest.getInterceptors().add(new WaypointHttpInterceptor());
@@ -112,6 +126,11 @@ public abstract class FilterContract {
 
   private HttpResponse<String> call(Session session, String path, String key) throws Exception {
     return WaypointHttpClient.wrap(plain).using(session).send(request(path, key).build(), BodyHandlers.ofString());
+  }
+
+  private List<String> cookiesOf(HttpRequest.Builder request) throws Exception {
+    HttpResponse<Void> response = plain.send(request.build(), BodyHandlers.discarding());
+    return response.headers().allValues("Set-Cookie").stream().map(cookie -> cookie.split(";")[0]).toList();
   }
 
   private int statusOf(HttpRequest.Builder request) throws Exception {

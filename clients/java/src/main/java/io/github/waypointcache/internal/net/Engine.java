@@ -185,6 +185,11 @@ public final class Engine implements AutoCloseable {
     }
 
     @Override
+    public void reconnect() {
+      region.close();
+    }
+
+    @Override
     public void stop() {
       deliveries.forEach(delivery -> delivery.fail(Failure.closed()));
       List.copyOf(pauses).forEach(pause -> pause.complete(null));

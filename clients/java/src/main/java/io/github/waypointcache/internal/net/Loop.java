@@ -44,6 +44,8 @@ final class Loop implements Executor {
      */
     long tick(long now, long listened);
 
+    void reconnect();
+
     /** Ends all calls and connections. */
     void stop();
   }
@@ -105,17 +107,27 @@ final class Loop implements Executor {
   private void run() {
     try (selector) {
       while (!stopping) {
-        runWhatIsDue();
-        sleepers.wake(1);
-        listen();
+        round();
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
       LOG.log(Level.ERROR, "Waypoint's client has stopped", e);
     } finally {
       stopping = true;
       owner.stop();
       stopped = true;
       runLastTasks();
+    }
+  }
+
+  private void round() throws IOException {
+    try {
+      runWhatIsDue();
+      sleepers.wake(1);
+      listen();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // A command or a reply may have been cut short, so no connection can be trusted. Their calls are sent again.
+      owner.reconnect();
+      LOG.log(Level.ERROR, "Waypoint's client has closed its connections, and goes on", e);
     }
   }
 

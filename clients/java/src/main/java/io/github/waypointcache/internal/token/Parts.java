@@ -42,13 +42,18 @@ public final class Parts {
   }
 
   /** Whether a part stands for all that some regions have acknowledged by the time of a WP.SYNC. */
-  static boolean isMark(String part) {
+  public static boolean isMark(String part) {
     return part.startsWith(EVERYWHERE) && MARK.matcher(part).matches();
   }
 
   /** Whether a part means more each time that it is merged: a mark, or a fallback that no server has given a time. */
-  static boolean isUndated(String part) {
+  public static boolean isUndated(String part) {
     return part.startsWith("d") || isMark(part);
+  }
+
+  /** Whether a part is the mark of one region. */
+  public static boolean isRegionMark(String part) {
+    return isMark(part) && part.startsWith("open-") && !part.startsWith("open-but-");
   }
 
   /** Whether a part may stand for a value that only the cache has. Servers begin any other with "r". */
@@ -76,7 +81,8 @@ public final class Parts {
     }
   }
 
-  private static boolean isWhole(String part) {
+  /** Whether a part is undamaged. Only a node can tell whether it is any good. */
+  public static boolean isWhole(String part) {
     return part.equals(NEW) || part.equals(BROKEN) || isMark(part) || isFallback(part) || Unanswered.isPart(part)
         || Checksum.isSealed(part);
   }

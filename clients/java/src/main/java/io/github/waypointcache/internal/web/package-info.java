@@ -1,2 +1,2 @@
 /** What the adapters for servlets and Spring share. It is not part of the API. */
-package io.github.waypointcache.internal.io;
+package io.github.waypointcache.internal.web;

@@ -1,8 +1,6 @@
-package io.github.waypointcache.internal.io;
+package io.github.waypointcache.internal.web;
 
 import io.github.waypointcache.Incoming;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * Keeps a servlet response's token up to date until the container sends the header, and then ends the session's calls.
@@ -11,9 +9,9 @@ import java.util.function.Consumer;
  * Anything that might commit the response must therefore go through {@link #around}.
  */
 public final class ResponseGuard {
+  private final Visit visit;
   private final Incoming incoming;
-  private final BooleanSupplier isCommitted;
-  private final Consumer<String> header;
+  private final ResponseHeaders response;
   private boolean stamped;
   /** Once it is set, the response is left alone, since the container may have given it to another request. */
   private volatile boolean sent;
@@ -28,10 +26,19 @@ public final class ResponseGuard {
     void run() throws E;
   }
 
-  public ResponseGuard(Incoming incoming, BooleanSupplier isCommitted, Consumer<String> header) {
+  public ResponseGuard(Visit visit, ResponseHeaders response) {
+    this(visit, visit.incoming(), response);
+  }
+
+  private ResponseGuard(Visit visit, Incoming incoming, ResponseHeaders response) {
+    this.visit = visit;
     this.incoming = incoming;
-    this.isCommitted = isCommitted;
-    this.header = header;
+    this.response = response;
+  }
+
+  /** Returns a guard for the error page that replaces this response. */
+  public ResponseGuard forErrorPage(ResponseHeaders page) {
+    return new ResponseGuard(visit, incoming.again(), page);
   }
 
   public Incoming incoming() {
@@ -53,12 +60,12 @@ public final class ResponseGuard {
     if (sent) {
       incoming.checkCovered();
     } else if (!stamped || !incoming.isCovered()) {
-      header.accept(incoming.replyToken());
+      visit.send(incoming.replyToken(), response);
       stamped = true;
     }
   }
 
-  /** The response has lost its headers. */
+  /** The handler has changed the headers, which may have lost the token or now forbid cookies. */
   public synchronized void reset() {
     stamped = false;
   }
@@ -79,7 +86,7 @@ public final class ResponseGuard {
   }
 
   private void noteIfSent() {
-    if (!sent && isCommitted.getAsBoolean()) {
+    if (!sent && response.isCommitted()) {
       end();
     }
   }

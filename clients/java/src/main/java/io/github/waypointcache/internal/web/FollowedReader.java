@@ -1,4 +1,4 @@
-package io.github.waypointcache.internal.io;
+package io.github.waypointcache.internal.web;
 
 import java.io.IOException;
 import java.io.Reader;
