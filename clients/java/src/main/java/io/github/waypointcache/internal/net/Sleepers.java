@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * gives that thread the waker's core. A loop that woke each one would lose its core for nearly every call.
  */
 final class Sleepers {
-  private static final int FAN_OUT = Integer.getInteger("fan", 2);
+  private static final int FAN_OUT = 4;
 
   /** The threads whose calls have ended. */
   private final Queue<Thread> due = new ConcurrentLinkedQueue<>();
