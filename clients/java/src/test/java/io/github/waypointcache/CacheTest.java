@@ -17,8 +17,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +83,22 @@ class CacheTest {
         .forEach(read -> assertEquals(Optional.of("v"), read.join()));
     assertTrue(session.export().split("\\.").length <= 8, session::export);
     assertEquals(keys.size(), west().using(session).getAll(keys).size());
+  }
+
+  @Test
+  void everyBlockedCallerIsWokenWithItsOwnReply() throws Exception {
+    Cache<String> cache = east().using(session);
+    cache.get(key);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    List<Callable<Long>> callers = IntStream.range(0, 64).<Callable<Long>>mapToObj(i -> () -> {
+      Cache<String> own = cache.using(session.fork());
+      own.set(key + i, "fare " + i, NO_TTL);
+      return IntStream.range(0, 50).filter(read -> own.get(key + i).equals(Optional.of("fare " + i))).count();
+    }).toList();
+    for (Future<Long> rightReads : threads.invokeAll(callers)) {
+      assertEquals(50, rightReads.get());
+    }
+    threads.shutdown();
   }
 
   @Test
