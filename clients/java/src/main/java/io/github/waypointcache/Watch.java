@@ -99,7 +99,7 @@ public final class Watch implements AutoCloseable {
       checkWanted();
       if (feed == null) {
         connect();
-      } else if (!client.engine.nodesAtHome().contains(feed.address())) { // as when a nearer region has come back
+      } else if (!client.engine.isAtHome(feed.address())) { // as when a nearer region has come back
         throw new Failure("UNAVAILABLE", feed.address() + " is no longer of the client's region");
       }
       event = eventOf(feed.next());

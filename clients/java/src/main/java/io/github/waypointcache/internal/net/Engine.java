@@ -79,6 +79,11 @@ public final class Engine implements AutoCloseable {
     }, loop).join();
   }
 
+  /** Whether a node is of the client's own region, however well it is. This does not wait for the loop. */
+  public boolean isAtHome(Address address) {
+    return region.routes().home().stream().anyMatch(node -> node.address.equals(address));
+  }
+
   /** Returns the cluster's time, in microseconds. */
   public long clusterTime() {
     return loop.clock.clusterTime();
