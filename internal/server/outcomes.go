@@ -41,8 +41,11 @@ func appendOutcome(dst []byte, v resp.Version, call keycmd.Call, state keycmd.St
 	if state.Deadline != 0 { // the read has judged whether the value lives
 		call.Now = min(call.Now, state.Deadline-1)
 	}
+	if call.Page != nil && state.Paged() {
+		call.Page = onlyFew(call.Page)
+	}
 	r.reply, _, _ = r.Run(r.reply[:0], call, state)
-	if r.Torn() && call.Page != nil { // a read in place may be too early, and only the replica can wait
+	if r.Torn() && call.Page != nil { // a read in place may be too long, or too early, and only the replica can wait
 		return dst, smallBytes
 	}
 	const mostGrowth = 6
@@ -53,6 +56,19 @@ func appendOutcome(dst []byte, v resp.Version, call keycmd.Call, state keycmd.St
 		dst = slices.Grow(dst, needs)
 	}
 	return r.reply.AppendRESP(dst, v), 0
+}
+
+// onlyFew keeps a read in place from holding the node's lock for a reply that would not be small.
+func onlyFew(page func(keyspace.PageName) []byte) func(keyspace.PageName) []byte {
+	left := 4 * smallBytes
+	return func(name keyspace.PageName) []byte {
+		if left < 0 {
+			return nil
+		}
+		found := page(name)
+		left -= len(found)
+		return found
+	}
 }
 
 // inRoom builds a reply from what is in hand, and waits for room if it is large.

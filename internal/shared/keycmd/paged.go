@@ -230,11 +230,18 @@ func (p *paged) slice(from, to int) collection {
 	return c
 }
 
+// roomFor returns about what so many entries take, up to some size.
+func (p *paged) roomFor(entries, most int) []byte {
+	mean := int(p.bytes/max(p.entries, 1)) + 1
+	return make([]byte, 0, max(min(min(entries, most/mean)*mean, int(p.bytes)), 0)+mean)
+}
+
 // gather is slice, but gives up past some size.
 func (p *paged) gather(from, to, most int) (c collection, fits bool) {
 	if c.of = p.kind(); from >= to {
 		return c, true
 	}
+	c.body = p.roomFor(to-from, most)
 	p.ranked.walk(target{rank: from}, func(leaf collection, first int) bool {
 		_, within, _ := leaf.split(max(from-first, 0), to-first)
 		c.n, c.body = c.n+within.n, append(c.body, within.body...)
@@ -334,6 +341,7 @@ func (p *paged) scan(cursor uint64, count, bytes int) (c collection, next uint64
 	if cursor >= 1<<hashBits {
 		return c, 0
 	}
+	c.body = p.roomFor(count, bytes)
 	ended := p.named.walk(target{key: hashKey(cursor)}, func(leaf collection, _ int) bool {
 		if c.n >= count || len(c.body) >= bytes {
 			next = 1 << hashBits

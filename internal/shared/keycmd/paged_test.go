@@ -333,7 +333,7 @@ func FuzzPages(f *testing.F) {
 }
 
 func BenchmarkPaged(b *testing.B) {
-	for name, commands := range map[string][]string{"HSET": {"HGET @", "HSET @ #"}, "ZADD": {"ZINCRBY 1 @", "ZADD # @", "ZREVRANK @", "ZREVRANGE 0 9"}} {
+	for name, commands := range map[string][]string{"HSET": {"HGET @", "HSET @ #"}, "ZADD": {"ZINCRBY 1 @", "ZADD # @", "ZREVRANK @", "ZREVRANGE 0 9", "ZRANGE 0 40000 WITHSCORES"}} {
 		const size = 1_000_000
 		k := newLargeKey(Sizes{})
 		fill(k, name, size)

@@ -187,7 +187,7 @@ func (r *Runner) replyScored(c collection, backward bool) error {
 		return nil
 	}
 	r.work += c.n * workPerArg // for printing the scores
-	r.out = r.out.header(kindPairs, c.n)
+	r.out = slices.Grow(r.out.header(kindPairs, c.n), 4*c.n+len(c.body))
 	for member, value := range c.inOrder(backward) {
 		r.out = append(r.out, kindPair).Bulk(member).scoreOrNull(value, true)
 	}
