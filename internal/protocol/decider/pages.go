@@ -93,7 +93,7 @@ func (d *Decider) unfinishedPages(last *wire.Proposal) (pages []wire.KeyRecord) 
 		head := &last.Results[i]
 		if collection, isHead := mvcc.HeadOf(&head.Record); isHead && last.Open && d.turn.unstored(head.Key) == nil {
 			stored := d.Replica.Highest(head.Key)
-			published[collection] = stored.Version == head.Record.Version && bytes.Equal(stored.Value, head.Record.Value)
+			published[collection] = stored.Version == head.Version && bytes.Equal(stored.Value, head.Value)
 		}
 	}
 	for _, result := range last.Results {

@@ -100,7 +100,7 @@ func do(c *rawresp.Conn, commands ...[]string) (first resp.Value) {
 // fill returns the key, which it leaves alone if that is full.
 func fill(command string, size int) string {
 	c, key := dial(), fmt.Sprint("collections:", command, ":", size)
-	defer c.Close() //nolint:errcheck // every reply has been read
+	defer c.Close()
 	length := map[string]string{"ZADD": "ZCARD", "HSET": "HLEN"}[command]
 	for first := int(do(c, []string{length, key}).Int); first < size; first += 100 {
 		words := []string{command, key}
@@ -124,7 +124,7 @@ func (u use) rate(key string, size int) float64 {
 	for range *callers {
 		running.Go(func() {
 			c, commands := dial(), [][]string{append([]string{shape[0], key}, shape[1:]...)}
-			defer c.Close() //nolint:errcheck // likewise
+			defer c.Close()
 			if u.changes && *wait {
 				commands = append(commands, []string{"WAIT", "1", "0"})
 			}
