@@ -12,7 +12,7 @@
 
 Earlier trials of rounds ran one setting after another, and what the hosts took drifted by more than any setting gained. They were also beyond the machines' capacity, where admission sets the latency.
 
-This time the variants rotated every 3 s by the wall clock, in one run of 48 s on sixty machines at 4.4 million operations a second. So each had four turns. Calls count from the second second of a turn, and bookings if they began in it. No booking was turned away. Commit (the last before this entry but one) has the variants.
+This time the variants rotated every 3 s by the wall clock, in one run of 48 s on sixty machines at 4.4 million operations a second. So each had four turns. Calls count from the second second of a turn, and bookings if they began in it. No booking was turned away. Commit 73181dba has the variants.
 
 | ms | booking: p50; mean; p99 | read: mean; p99 | write: mean; p99 |
 | --- | --- | --- | --- |
@@ -21,7 +21,7 @@ This time the variants rotated every 3 s by the wall clock, in one run of 48 s o
 | that, and the relay sends once four fifths have finished | 346; 384; 1,122 | 20.1; 76 | 26.3; 79 |
 | that first change, and the relay sends near machines first and one far machine's bulk in each round | 346; 388; 1,171 | 20.8; 89 | 27.0; 88 |
 
-The second row is kept, for 5% of a booking. The booking's p99 shows no gain. The run sent 6,400 packets a second from a machine, and the run before it 5,700, for the same CPU.
+The second row is kept, for 5% of a booking. The booking's p99 shows no gain. The run sent 6,400 packets a second from a machine, and a run of another cluster before it 5,700, for the same CPU. Those two were not taken in turn.
 
 The third row's further 1 to 2% is within the noise. On a quiet machine it would make two nodes of ten miss every flush by microseconds, and wait a whole round.
 

@@ -43,4 +43,17 @@ Two stand-ins ran at once on five cores, twice. Each had two regions of three ma
 | MB that a machine sent in a second | 11.2; 11.1 | 10.0; 10.1 |
 | booking p50 / p99, ms | 532 / 1,073; 500 / 1,499 | 412 / 799; 395 / 1,081 |
 
-Why bookings within a region gained so much was not traced. The trunks' part was not measured by itself.
+In one region, the two builds tied, and so did Reno on every connection. So bookings gained from the far streams, probably because fewer reads met a replica that trailed the cut. The trunks' part was not measured by itself.
+
+On sixty machines at 4.4 million operations a second, these are two runs of 12 s. They were on different machines, whose hosts took about as much, and other changes came between them.
+
+| | before | after |
+| --- | --- | --- |
+| repairs | 21,272 | 2,975 |
+| copies that came twice | 3.0% | 0.17% |
+
+What is left is mostly a starved replica that turns to a peer, which counts as outrun. Some machines now have no repair at all.
+
+## After a cut
+
+Four modelled regions healed from a cut of 10 s in about 3.5 s, and 2 to 6% of the whole run's copies came twice. A trace showed two causes, and neither is mended. A replica changes from one peer to the other while the first still sends. And in its last second of catching up, it takes its direct stream for outrun, and asks a third region too. Together they are about a tenth of the backlog. The [share for repair](../repair/a-share-for-repair.md) sets the time.
