@@ -106,7 +106,7 @@ func (s *writes) writeUnlessOutdated(from topology.NodeID, req *wire.Request, ba
 // With a new ID it would not. A message can take no new one, and must lose to a later decision anyway.
 func (s *writes) isBuried(req *wire.Request) bool {
 	version, _ := s.backdated(s.env.Self, req)
-	if version.Time == 0 || req.Write.OfMessage {
+	if version.Time == 0 || req.Write.OfMessage || version.Time > s.store.DerivedUpTo() {
 		return false
 	}
 	top, _ := s.store.FindInMemory(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)

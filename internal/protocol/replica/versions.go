@@ -77,7 +77,11 @@ func (s *versions) lostFill(req *wire.Request) mvcc.Record {
 // isReplaced reports whether a key has had a write of a later time than a version. A fill
 // stands for the one that its miss saw, unless the version is so old that it may have seen none.
 func (s *versions) isReplaced(key []byte, version stamp.Version) bool {
-	top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	hash := keyspace.Hash(key)
+	if !s.store.MayHaveAfter(hash, key, version.Time) {
+		return false
+	}
+	top, _ := s.store.Find(hash, key, &mvcc.Everything)
 	return version.Time < top.Version.Time && (top.Flags&mvcc.Filled == 0 || !s.tooOld(version.Time))
 }
 
