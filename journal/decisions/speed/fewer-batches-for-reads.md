@@ -18,3 +18,13 @@ On paper that spares a fifth of the reads' batches. **It gained far less.** Thes
 | and none is avoided for slow trips | 2,033 |
 
 CPU time did not tell them apart. Two fifths of all keys went to another replica than their first, with no slow node: in rounds a trip takes two or three of them, and [the margin for avoiding a replica](hedging-only-round-silence.md#the-rules) is less than one. That margin was tuned on real starved machines, so it was left.
+
+The count also falls when other work on the cores makes rounds overrun. So both builds then ran three times in turn with no replica avoided, at 80,000 a second, and runs are matched by their typical booking:
+
+| typical booking, ms | batches in pairs | without | µs of nodes in pairs | without |
+| --- | --- | --- | --- | --- |
+| 479 and 492 | 2,064 | 2,226 | 20.0 | 20.7 |
+| 537 and 545 | 1,997 | 2,155 | 21.1 | 21.4 |
+| 713 and 676 | 1,799 | 1,993 | 23.1 | 22.4 |
+
+That is 7 to 10% fewer batches, and no CPU that can be shown. It has not been measured by itself on sixty machines.
