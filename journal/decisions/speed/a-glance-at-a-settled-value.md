@@ -6,7 +6,7 @@
 
 ## The problem
 
-On sixty machines nodes took 19.4 µs an operation, and the bare cluster's 8.3. The way from a client's socket to a replica and back was over a third of that. [The last attempt](a-calls-way-through-its-entry-node.md) had found only first touches of memory there, and guessed that a small type for the usual call would save 3.5%. **The changes here take about 4% off a node, so the target of 1.3 times the bare cluster's is missed as before.**
+On sixty machines nodes took 19.4 µs an operation, and the bare cluster's 8.3. The way from a client's socket to a replica and back was over a third of that. [The last attempt](a-calls-way-through-its-entry-node.md) had found only first touches of memory there, and guessed that a small type for the usual call would save 3.5%. **The changes here take about 3% off a node, so the target of 1.3 times the bare cluster's is missed as before.**
 
 ## Method
 
