@@ -17,7 +17,7 @@ On paper that spares a fifth of the reads' batches. **It gained far less.** Thes
 | and a replica is not slow until its trips pass the mean by a whole round | 2,133 |
 | and none is avoided for slow trips | 2,033 |
 
-CPU time did not tell them apart. Two fifths of all keys went to another replica than their first, with no slow node: in rounds a trip takes two or three of them, and [the margin for avoiding a replica](hedging-only-round-silence.md#the-rules) is less than one. That margin was tuned on real starved machines, so it was left.
+CPU time did not tell them apart. Two fifths of all keys went to another replica than their first, with no slow node: in rounds a trip takes two or three of them, and [the margin for avoiding a replica](hedging-only-round-silence.md#the-rules) was less than one. It has since been widened by a round.
 
 The count also falls when other work on the cores makes rounds overrun. So both builds then ran three times in turn with no replica avoided, at 80,000 a second, and runs are matched by their typical booking:
 
