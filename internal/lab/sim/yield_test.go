@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -70,4 +71,34 @@ func TestAStarvedReplicaWaitsForItsPeersReportsAndNotForItsDisk(t *testing.T) {
 			w.failf("it synced %d times in 3 s", slow.disk.syncs-before)
 		}
 	})
+}
+
+// The visitor's write is taken while only the sound replica of the second region has its past.
+func TestAWriteThatTheCutPassedAYielderForOutlivesItsPastsRegion(t *testing.T) {
+	for name, restarts := range map[string]bool{"the sound replica runs on": false, "it is killed too": true} {
+		t.Run(name, func(t *testing.T) {
+			starved(t, tooSlowToKeepUp, asItIs, func(w *world, slow *machine, feed func()) {
+				sound := w.regions[1][2]
+				w.runFor(4 * second)
+				w.crashFor(w.regions[1][1], 4*second)
+				w.runFor(second)
+				w.cutPipes(stamp.Never/2, pipesBetween(w.regions[2], w.regions[0])...)
+				visitor := w.set(w.regions[2][0], 1, newSession())
+				w.runFor(600 * ms)
+				taken := w.writeAtOnce(sound, 2, gateway.Op{Kind: gateway.Set}, []session{visitor})
+				if len(taken) == 0 || slow.farLag() < second {
+					w.failf("%d writes were taken, with the starved replica %v behind", len(taken), slow.farLag().Duration())
+				}
+				if w.severLastRegion(); restarts {
+					w.crashFor(sound, second)
+				}
+				w.runFor(4 * second)
+				feed()
+				w.outliveLastRegion(taken)
+				if w.expect(nil, w.get(slow, 1, taken[0].session)); w.accepted != 0 {
+					w.failf("a loss had to be accepted")
+				}
+			})
+		})
+	}
 }

@@ -43,6 +43,8 @@ In the simulator, with reports 60, 130 and 400 ms late, a read and a snapshot af
 | bystanders' p50 / p99 before the kill, ms | 188 / 336 | 181 / 326 |
 | around it | 297 / 651 | 311 / 995 |
 
+On sixty machines at 4.4 million operations a second, with no fault but what their hosts took, floors trailed for about a tenth of the time. A write was visible in its region after 27 ms typically, and 397 ms for the slowest thousandth.
+
 ## Found on the way
 
 **A second way past the limit.** A replica says when it keeps a usual read waiting, and the read's 100 ms then run. That word was dropped if another of the call's keys had been held first. On a busy node such a read counted as queueing, for up to 1 s, long after its replica had dropped it.

@@ -2,7 +2,7 @@
 
 - About: a replica whose machine cannot keep up takes other regions' writes only as it finds time, so that its group still serves after a crash
 - State: current
-- Test: `TestAReplicaThatYieldsFallsBehindAloneAndCatchesUp`, `TestTheCutPassesAReplicaThatYieldsBesideACrashedOne`, `TestAGroupThatIsAllStarvedKeepsItsStreams`, `TestAStarvedReplicaWaitsForItsPeersReportsAndNotForItsDisk`
+- Test: `TestAReplicaThatYieldsFallsBehindAloneAndCatchesUp`, `TestTheCutPassesAReplicaThatYieldsBesideACrashedOne`, `TestAWriteThatTheCutPassedAYielderForOutlivesItsPastsRegion`, `TestAGroupThatIsAllStarvedKeepsItsStreams`, `TestAStarvedReplicaWaitsForItsPeersReportsAndNotForItsDisk`
 
 ## The problem
 
@@ -21,7 +21,7 @@ A replica yields once its ticks have been 8 ms late, and three times as late as 
 - It asks one peer for the next 128 ms of each region's writes, and for more when half have come. That bounds its queue with no controller. It keeps up if a round trip takes it less than that, and otherwise falls behind. While a peer is silent it asks for an eighth of that, since every call of the group then waits for it. It always gets 16 entries: without that, a lightly loaded replica that was only slow to wake fell 4 s behind in 10 s, and with it 0.3 to 1.1 s.
 - It passes a read that needs more than it has to its peers at once.
 - While it has both peers, it waits for their reports to make entries secure, and does not sync for that. It had found them late, and syncs took 9% of its time on sixty machines. In the simulator they fell from 19 to 35 in 3 s to 6 at most.
-- While the third replica is silent, the cut trails the sound one by 250 ms at most. The cut is advice, and already leaves out a group that is down.
+- While the third replica is silent, the cut trails the sound one by 250 ms at most. The cut is advice, and already leaves out a group that is down. The price is that a visitor's past may then be on one replica of this region, and not on two. It is lost only if that one's disk and the visitor's region are both destroyed, while no third region has it.
 - It goes back once it has caught up, and has not been starved for 2 s. Of two that yield, the less starved goes back at once.
 
 ## Options
@@ -47,7 +47,7 @@ The sixty machines ran the same case again, with the rule as of e5853da0. These 
 
 † All four began in the last second, on a machine that was still busy with them when the others were stopped. Its nodes' logs show no peer from then on.
 
-In a healthy run at 4.4 million, replicas yielded for over a tenth of the time only on the three machines that lost 1.5 cores or more. Their nodes still used 0.9 to 1.0 cores, against 1.35 elsewhere, and those machines still set the p99. Settling was 17% of that. Input that had left the relays was 14%, probably since a pull is a large batch.
+In a healthy run at 4.4 million, replicas yielded for over a tenth of the time only on three machines, which each lost 1.5 cores or more. Their nodes still used 0.9 to 1.0 cores, against 1.35 elsewhere, and those machines still set the p99. Settling was 17% of that. Input that had left the relays was 14%, probably since a pull is a large batch.
 
 The stand-in had three regions of three machines, with 35% writes. One machine lost 85% of its core, and another of its region was killed, so every group there was struck. These are single runs of 18 to 24 s, on a shared computer. Each column adds to the one before.
 
