@@ -1,6 +1,10 @@
 package node
 
 import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -33,4 +37,10 @@ func (n *regionalCut) askToTrail() {
 			n.send(n.peer(node.ID), 0, &n.cutMessage)
 		}
 	}
+}
+
+// CanBeSpared reports whether the node yields, and each of its groups has two other replicas to go on with.
+func (n *core) CanBeSpared() bool {
+	return slices.ContainsFunc(n.replicas, (*replica.Replica).Yields) &&
+		!slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return s.LivePeers() < topology.Replicas-1 })
 }
