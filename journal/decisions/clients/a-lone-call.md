@@ -62,7 +62,7 @@ A generator with ten clients made 73,000 operations a second against the bare cl
 | a58caa59 | 7.8, 8.3 |
 | `GetEach` sends one `WP.EACH` | 6.9, 7.4 |
 
-On sixty machines it went from 9.2 to 8.0, on different sets. Of that profile, the scheduler has 18%, writing to sockets 12%, reading from them 6%, matching and copying replies 13%, the callers' side of the client 19%, and the benchmark's own work most of the rest. No function has 4%, and the busiest lines are first touches of memory, as [before](../checking/client-and-generator-cpu.md).
+On sixty machines it went from 9.2 to 8.0, on different sets, and is 7.7 with all the changes below. Of that profile, the scheduler has 18%, writing to sockets 12%, reading from them 6%, matching and copying replies 13%, the callers' side of the client 19%, and the benchmark's own work most of the rest. No function has 4%, and the busiest lines are first touches of memory, as [before](../checking/client-and-generator-cpu.md).
 
 ### Prefetching does not halve it either
 

@@ -48,6 +48,6 @@ The stand-in had four machines of one core and ten nodes, on a shared host. Thes
 | | turned away | 0.4%; 1.3% | none |
 | 62%, at 45,000, and another is killed | bookings aborted | 1,264 | 1,416 |
 
-The other machines' bookings were no slower. Its nodes went from 0.18 to 0.22 cores to 0.15 to 0.19. In the last row most nodes are in every quorum, so the rule is off, and both builds collapse.
+The other machines' bookings were no slower. Its nodes went from 0.18 to 0.22 cores to 0.15 to 0.19. In the last row most nodes are in every quorum, so the rule is off, and both builds collapse. So does bebc17bb, with 1,480 aborted. Why is not traced.
 
 **The rule as it stands has not been timed by itself on sixty machines.**

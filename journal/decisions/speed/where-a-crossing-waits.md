@@ -42,6 +42,6 @@ Two later runs do not count: ten nodes' journals had filled a volume of 8 GiB on
 
 Nothing was kept. The booking follows what the hosts take more than any setting. Time that one stage gives up goes to another, or is paid for in packets.
 
-We had guessed that the relay waits for a core, and that priority would help. It changed nothing, so the long stage is not ours to schedule. **Every stage is a wait for a core, and only less work shortens them all.**
+We had guessed that the relay waits for a core, and that priority would help. It changed nothing, but [those trials of `nice` had no effect on the scheduler](a-starved-machines-service-goes-first.md#the-problem). **Every stage is a wait for a core, and only less work shortens them all.**
 
 Six of these thirteen runs aborted 626 to 2,992 bookings with no fault, one of them with the settings as they are. So [the collapse after a kill](../../measurements/a-kill-at-the-peak-on-sixty-machines.md) probably needs no kill, when the load is this far beyond capacity.
