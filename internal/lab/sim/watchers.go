@@ -326,9 +326,24 @@ func (w *world) judgeWatchers() {
 	for _, wa := range w.watchers {
 		w.awaitCopies(wa.disagreement)
 		w.count("watchers judged")
+		wa.judgeBesideEviction()
 	}
 	for _, a := range w.audiences {
 		w.awaitCopies(a.disagreement)
+	}
+}
+
+// judgeBesideEviction is for copies that no final read can be compared with, since a replica may have
+// dropped any value. Each is judged as a final read, which owes every acknowledged write.
+func (wa *keyWatcher) judgeBesideEviction() {
+	w := wa.w
+	for i := 0; w.history.Evicting && i < len(wa.keys); i++ {
+		if read := wa.copies[wa.keys[i]].read; read != nil && !w.mayHaveEnded(read, 0) {
+			served := &call{number: read.number, m: wa.at, keys: read.keys, got: read.got, session: newSession(), final: true, start: w.now}
+			served.op.Results = read.op.Results
+			w.count("copies judged beside eviction")
+			w.check(served, w.owed(served))
+		}
 	}
 }
 

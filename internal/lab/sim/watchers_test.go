@@ -29,7 +29,7 @@ func TestWatchersInSchedules(t *testing.T) {
 	for _, what := range []string{
 		"events: set", "events: del", "events: expired", "watches resumed", "watches reset",
 		"watches refused: out of scope", "watchers' copies checked", "watchers judged", "snapshots of copies checked",
-		"messages heard", "reads after messages checked", "subscriptions ended", "invalidations", "ends of keys announced",
+		"messages heard", "reads after messages checked", "subscriptions ended", "invalidations", "ends of keys announced", "copies judged beside eviction",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("no schedule had %q", what)
