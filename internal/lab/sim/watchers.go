@@ -50,7 +50,9 @@ type copyOfKey struct {
 	// token is what the key is read with, and event is nil if it has had none since the watch began.
 	token string
 	event *wire.KeyChange
-	read  *call
+	// regions were the cluster's when it was given that token.
+	regions uint8
+	read    *call
 }
 
 // watching is the world's part.
@@ -219,7 +221,7 @@ func (wa *keyWatcher) onChange(e feed.Event) {
 	}
 	w.count("events: " + e.Kind.String())
 	w.logf("%v hears %s of k%d", wa, e.Kind, k)
-	wa.copies[k] = &copyOfKey{token: e.Token, event: e.KeyChange}
+	wa.copies[k] = &copyOfKey{token: e.Token, event: e.KeyChange, regions: 1<<len(w.regions) - 1}
 	wa.refresh(k)
 }
 
@@ -229,7 +231,7 @@ func (wa *keyWatcher) onProgress(cursor string) {
 		w.count("watches begun")
 		wa.copies, wa.beganAt = map[int]*copyOfKey{}, w.now
 		for _, k := range wa.keys {
-			wa.copies[k] = &copyOfKey{token: cursor}
+			wa.copies[k] = &copyOfKey{token: cursor, regions: 1<<len(w.regions) - 1}
 			wa.refresh(k)
 		}
 	}
@@ -280,7 +282,7 @@ func (wa *keyWatcher) serveSnapshot(cursor *token.Token, s session) {
 func (wa *keyWatcher) refresh(k int) {
 	w, kept := wa.w, wa.copies[k]
 	c := &call{m: pick(w.dice, w.machines...), keys: []int{k}, session: newSession(), repeat: true, ofWatcher: true}
-	if c.session.token, c.session.visited, c.session.began = kept.token, 1<<len(w.regions)-1, wa.beganAt; w.percent(30) {
+	if c.session.token, c.session.visited, c.session.began = kept.token, kept.regions, wa.beganAt; w.percent(30) {
 		c.m = w.beside(wa.at)
 	}
 	c.then = func(*call) {

@@ -46,6 +46,9 @@ type step struct {
 	// begins counts the source's noted topics that it is for.
 	begins int
 	causes map[string]cause
+	// before has what the store showed, as the step began, of the keys that it reads only for their marks.
+	// Later it may have a mark's value, whose own note is for a later step.
+	before map[string]mvcc.Record
 	reads  []*gateway.Op
 	open   int
 }
@@ -129,6 +132,7 @@ func (s *source) tick() {
 	}
 	if to, whole, ok := replica.FeedPosition(); ok && s.step == nil && to.View.Covers(&s.through.View) {
 		moves := len(s.noted) > 0 || s.beats(&s.through, &to, s.quickUntil)
+		whole = whole && s.reaches(&to.View, store.Horizon) // a copy may take that past the watermark, and its notes are due only there
 		s.beginStep(to, whole && moves && replica.FeedMayGive(to.View[s.home]))
 	}
 }
@@ -161,6 +165,14 @@ func (s *source) beginStep(to wire.Position, whole bool) {
 		return
 	}
 	st := &step{to: to, whole: whole, begins: len(s.noted), causes: causes}
+	for key, why := range causes {
+		if why == byMark {
+			if st.before == nil {
+				st.before = map[string]mvcc.Record{}
+			}
+			st.before[key], _ = s.store.Glance([]byte(key), &mvcc.View{At: to.View})
+		}
+	}
 	for _, keys := range slices.AppendSeq(slices.Collect(slices.Chunk(keys, readKeys)), slices.Chunk(messages, readMessages)) {
 		st.reads = append(st.reads, &gateway.Op{Keys: keys, Done: func(*gateway.Op) {
 			if st.open--; st.open == 0 {
@@ -221,7 +233,7 @@ func (s *source) publishRead(op *gateway.Op, st *step) {
 			s.forgetState(key)
 		}
 		// A mark changes nothing by itself, but for a fill that it spoils.
-		unchanged := why == byMark && read == stateOf(&own, now) && own.Flags != mvcc.Dead|mvcc.Filled
+		unchanged := why == byMark && read == stateOf(new(st.before[key]), now) && own.Flags != mvcc.Dead|mvcc.Filled
 		if unchanged || !s.remember(key, read) {
 			continue
 		}

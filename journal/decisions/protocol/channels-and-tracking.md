@@ -45,4 +45,30 @@ That made rueidislock spin, though its trial passed. Its script renews the lock 
 
 ## Figures
 
-They are being measured.
+Messages of 64 bytes that 1,000 listeners got for each CPU-second, by `bench/listeners.sh`, on a quiet machine, in six runs each. Three nodes shared three cores.
+
+| messages a second | the listeners' node | all three nodes | Valkey |
+| --- | --- | --- | --- |
+| 100 | 119,000 to 125,000 | 98,000 to 105,000 | 98,000 to 107,000 |
+| 500 | 568,000 to 584,000 | 459,000 to 481,000 | 485,000 to 489,000 |
+| 2,000 | 2.15 to 2.22 million | 1.65 to 1.72 million | 1.95 to 2.04 million |
+
+So the node that delivers beats Valkey by a tenth to a quarter. With the two other replicas, which store each message, the cluster is level at the lowest rate and a sixth behind at the highest. Their cost does not grow with the listeners.
+
+These are single runs on a crowded machine:
+
+| measure | result |
+| --- | --- |
+| from a write being visible to the message that followed it, with two regions: p50; p99 | 5 ms; 17 ms in the region, and 9 ms; 19 ms from 32 ms away |
+| `PUBLISH`es a second on one connection: one caller; 256 | 1,000; 10,000 |
+| misses a second of rueidis's local cache, with 64 callers on one connection | 5,400, and 25,000 once its transactions shared their round |
+
+Nothing was run on 600 nodes. Counted, a hub that is asked for the quick beat takes 16,000 frames a second from 128 shards.
+
+## What the checks found
+
+The simulator's publishers take up its clients' sessions, and each message is followed by a plain read at every node of its region. About 20,000 schedules found three flaws, all in older code: [an announcement inside a gap](../../bugs/recovery/an-announcement-inside-a-gap.md), and two [in the feed](one-feed-of-changes.md#what-the-simulator-found). Reading found one more: a tracked prefix began before the changes that it had passed over were shown everywhere.
+
+The suite `listeners` of `mutants` has 14 deliberate flaws, each of which was caught. Three more were tried, and left out because 300 to 600 schedules did not catch them: beginning a prefix with no poll, a tracked read without the floor, and not comparing a key's start with its read's view. Each needs a replica that answers while its floor trails by tens of milliseconds, so those three guards are unchecked.
+
+One run of `test/witness`, of 75 s with cuts, kills, a wipe and a restart, judged 20,118 messages, 5,026 reads after them, 7,707 invalidations and 3,242 values from local copies, with no fault in any.

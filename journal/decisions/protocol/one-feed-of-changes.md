@@ -65,6 +65,7 @@ Its watchers read a key once after each event, in any region, with that token al
 - **A log outlived its era.** A watch that began just after a loss was replayed tokens from just before it, which get `LOST`. Changes now carry their era.
 - **A mark alone can change a key.** A key that is read only for its mark was passed over if the replica's own store agreed with the read, so that `MSET` would not begin with a `del`. But a mark spoils a fill, even if its write never commits. This took about 12,000 schedules.
 - **One forgotten tombstone looks like another.** A source keeps quiet if it reads what it last published. Twice it read a miss with no version, and a watcher had read a value in between. That needs a source that trails by as long as tombstones last, which was 0.4 s in that schedule and is a minute in a cluster. Such a miss is now always published. This took about 3,500 schedules with listeners.
+- **A copy took the horizon past the watermark.** A copy's notes are due at the horizon. A replica that was cut from its peers went on moving its position for other regions, without reaching that, so a message was passed over. The position now stands still until it covers the horizon. This took about 12,000 schedules. Reading that code showed a second way: a key that was read only for its mark was compared with the store as the step ended, which might by then have the mark's value. It is now compared with the store as the step began.
 
 The suite `feed` of `mutants` has 22 deliberate flaws. Six that random schedules missed, or seldom met, have stories or needed more schedules. All were caught but `anyErasEvents`, whose run met another failure first. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
 
@@ -83,6 +84,8 @@ The main job ran at 200,000 operations a second on nine nodes, with 12 quiet cor
 | a watch of every write at each node: 163,000 events a second | 63.0, 63.3, 62.9 | 65.2, 65.2, 64.5 |
 
 The first row is of an earlier commit. Nodes with CPU to spare use it on smaller batches, which hides some of any cost. On the stand-in, with three machines of one shared core each, the nodes took 22.6, 22.8 and 19.2 µs an operation without a watch, and 25.2, 23.0 and 21.6 with 1%. The generator's own time moved with them, so their ratio stayed at 1.83 to 1.87, and those runs show only noise. Their booking p99 was 157, 188 and 122 ms against 326, 212 and 210. The listener shared one machine's core. The quiet runs did not record that figure, and nothing was run on 600 nodes.
+
+A later run on a quiet machine had nine nodes at 150,000 operations a second, and a watch of 1.9% of the writes at each, in twelve turns each. The nodes took 6.29 to 6.47 cores without it, and 6.32 to 6.46 with it. The booking's p99 was 13.8 to 21.8 ms without, and 14.6 to 19.6 with, and its medians were 15.6 and 15.3.
 
 Delays, on six nodes and two shared cores, in two runs each:
 
