@@ -50,8 +50,7 @@ final class Delivery implements Request {
     this.whenDone = whenDone;
     beganAt = region.now();
     region.callBegan(beganAt);
-    Trail trail = token == null ? null : region.trails.find(token, command.writes(), beganAt);
-    journey = new Journey(region, token != null, trail);
+    journey = new Journey(region, command, token, beganAt);
   }
 
   /** Makes the first attempt. A quick delivery makes only those that need no pause. */
@@ -245,7 +244,8 @@ final class Delivery implements Request {
 
   private void finish() {
     done = true;
-    region.callEnded(journey.isStranded());
+    long now = region.now();
+    journey.end(now - beganAt, failure != null && failure.isRetryable(), now);
     whenDone.accept(this);
   }
 }

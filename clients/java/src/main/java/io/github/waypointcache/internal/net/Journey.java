@@ -1,6 +1,7 @@
 package io.github.waypointcache.internal.net;
 
 import io.github.waypointcache.internal.net.Trails.Trail;
+import io.github.waypointcache.internal.wire.Command;
 import io.github.waypointcache.internal.wire.Failure;
 import java.util.List;
 
@@ -8,6 +9,9 @@ import java.util.List;
 final class Journey {
   private final Region region;
   private final boolean mayTravel;
+  /** Whether it is a usual read, and its side in any contest. */
+  private final boolean timed;
+  private final Contests.Side<Node> side;
   /** The way abroad that the latest attempt takes, or null. */
   private Trail trail;
   private int attempts = 1;
@@ -17,25 +21,36 @@ final class Journey {
   private int pauses;
   private boolean stranded;
 
-  Journey(Region region, boolean mayTravel, Trail trail) {
+  /** The token is null for a command with no session, which stays at home. */
+  Journey(Region region, Command command, String token, long now) {
     this.region = region;
-    this.mayTravel = mayTravel;
-    this.trail = trail;
+    mayTravel = token != null;
+    trail = token == null ? null : region.trails.find(token, command.writes(), now);
     refusals = trail == null ? 0 : Tunables.HOME_REFUSALS;
+    timed = token != null && trail == null && !command.writes() && !command.isLarge();
+    side = timed ? region.contests.sideForRead() : null;
   }
 
   Trail trail() {
     return trail;
   }
 
-  boolean isStranded() {
-    return stranded;
+  void end(long took, boolean failed, long now) {
+    region.callEnded(stranded);
+    if (timed) {
+      region.contests.note(side, took, failed, now);
+    }
   }
 
   /** Returns the node for an attempt, given any that failed the last. */
   Node pick(Node failed) {
-    return trail != null && !trail.via().isDown() && !trail.via().isRetired()
-        ? trail.via() : region.routes().pick(failed);
+    if (trail != null && !trail.via().isDown() && !trail.via().isRetired()) {
+      return trail.via();
+    }
+    Node preferred = side == null ? region.contests.chosen() : side.node;
+    boolean takesIt = failed == null && preferred != null && !preferred.isAway()
+        && region.routes().home().contains(preferred);
+    return takesIt ? preferred : region.routes().pick(failed);
   }
 
   /** Plans the attempt after a failure, and returns the pause before it. */

@@ -6,6 +6,7 @@ import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -17,6 +18,7 @@ final class Region {
   final Loop loop;
   final Settings settings;
   final Trails trails = new Trails();
+  final Contests<Node> contests = new Contests<>(this::contenders, new Random());
   private final Executor resolver;
   private final List<Connection> connections = new ArrayList<>();
   /** Orders the nodes differently in each client, to spread them, but the same way each time. */
@@ -25,6 +27,7 @@ final class Region {
   private List<Node> nodes = List.of();
   /** How many of the listed addresses count as near: those up to the earliest that has given a map. */
   private int near;
+  private boolean hasMap;
   private boolean stale;
   private long tickedAt;
   private long queueing;
@@ -52,6 +55,7 @@ final class Region {
   void redraw(Node from, List<Address> mapped) {
     int listedAt = from == null ? -1 : settings.addresses().indexOf(from.address);
     near = listedAt < 0 ? near : Math.min(near, listedAt + 1);
+    hasMap = from != null;
     List<Address> shuffled = mapped.stream().sorted(Comparator.comparingLong(this::rank)).toList();
     routes = routes.redrawn(settings.addresses(), near, shuffled, address -> new Node(address, this));
     List<Node> kept = routes.all();
@@ -165,6 +169,11 @@ final class Region {
   /** A copy was answered first, which shows that the link had room. */
   void returnRation(int bytes) {
     rationUsedUntil -= bytes;
+  }
+
+  /** Without a map, the others may be far off. */
+  private List<Node> contenders() {
+    return routes.home().stream().limit(hasMap ? Tunables.CONTENDERS : 0).filter(node -> !node.isAway()).toList();
   }
 
   private long rank(Address address) {

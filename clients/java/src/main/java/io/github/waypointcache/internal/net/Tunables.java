@@ -86,6 +86,8 @@ final class Tunables {
   static final long REFRESH_PAUSE = SECOND;
   /** How many nodes of the region are kept connected. */
   static final int WARM_NODES = 3;
+  /** How many of its first nodes may be tried in place of a slow one. */
+  static final int CONTENDERS = 5;
   /** A session with more parts has a node merge them, up to MAX_MERGED at a time. */
   static final int MAX_PARTS = 8;
   static final int MAX_MERGED = 512;
