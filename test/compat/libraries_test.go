@@ -28,18 +28,21 @@ func TestLibrariesThatNeedDecisions(t *testing.T) {
 	}
 }
 
+func refusalsAt(c *resptest.Conn) string {
+	return string(regexp.MustCompile(`\brefusals:\d+`).Find(c.Do("INFO").Text))
+}
+
 // tryLibrary runs a trial, which uses new keys each time. These libraries give up at a timeout, so a
 // failure does not count if a busy machine made the node refuse a command meanwhile.
 func tryLibrary(t *testing.T, addr string, trial func() *exec.Cmd) {
 	c := resptest.Dial(t, addr)
-	refusals := func() string { return string(regexp.MustCompile(`\brefusals:\d+`).Find(c.Do("INFO").Text)) }
 	for tries := 1; ; tries++ {
-		before := refusals()
+		before := refusalsAt(c)
 		out, err := trial().CombinedOutput()
 		if err == nil {
 			return
 		}
-		if tries == 20 || refusals() == before && !timedOut.Match(out) {
+		if tries == 20 || refusalsAt(c) == before && !timedOut.Match(out) {
 			t.Fatalf("%v\n%s", err, out)
 		}
 	}

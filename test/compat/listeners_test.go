@@ -14,6 +14,7 @@ import (
 	"github.com/redis/rueidis/rueidislock"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -76,11 +77,26 @@ func TestLibrariesThatListen(t *testing.T) {
 		lock := func(addr string) (release func()) {
 			locker := testutil.Must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: at(addr), KeyMajority: 1, TryNextAfter: time.Second}))
 			t.Cleanup(locker.Close)
-			_, release, err := locker.WithContext(t.Context(), seat)
-			testutil.NoError(t, err)
-			return release
+			// After an error it too waits for an invalidation, so it is given another go if a busy machine has caused one.
+			for ; ; t.Log("a command was refused") {
+				before := refusalsIn(t, cluster)
+				ctx, cancel := context.WithCancel(t.Context())
+				patience := time.AfterFunc(20*time.Second, cancel)
+				_, release, err := locker.WithContext(ctx, seat)
+				if patience.Stop(); err == nil || refusalsIn(t, cluster) == before {
+					testutil.NoError(t, err)
+					return release
+				}
+			}
 		}
 		time.AfterFunc(300*time.Millisecond, lock(here))
 		lock(there)() // only an invalidation has it ask again
 	})
+}
+
+func refusalsIn(t *testing.T, cluster *devtest.Cluster) (counts string) {
+	for _, n := range cluster.File().Nodes {
+		counts += refusalsAt(resptest.Dial(t, n.Addr))
+	}
+	return counts
 }
