@@ -27,6 +27,8 @@ type source struct {
 	unbegun, noted []*topic
 	notes          notes
 	step           *step
+	// stepped is the view of the last step. A replica's floor may fall back, and would then hide a mark that is being followed.
+	stepped stamp.Vector
 	// states and olderStates have what it last said of keys. The first began at statesAt.
 	states, olderStates map[string]state
 	statesAt            stamp.Time
@@ -130,7 +132,7 @@ func (s *source) tick() {
 		}
 		s.unbegun, s.noted = nil, append(s.noted, s.unbegun...)
 	}
-	if to, whole, ok := replica.FeedPosition(); ok && s.step == nil && to.View.Covers(&s.through.View) {
+	if to, whole, ok := replica.FeedPosition(); ok && s.step == nil && to.View.Covers(&s.stepped) {
 		moves := len(s.noted) > 0 || s.beats(&s.through, &to, s.quickUntil)
 		whole = whole && s.reaches(&to.View, store.Horizon) // a copy may take that past the watermark, and its notes are due only there
 		s.beginStep(to, whole && moves && replica.FeedMayGive(to.View[s.home]))
@@ -180,7 +182,7 @@ func (s *source) beginStep(to wire.Position, whole bool) {
 			}
 		}})
 	}
-	s.step, st.open = st, len(st.reads)
+	s.step, s.stepped, st.open = st, to.View, len(st.reads)
 	for _, op := range st.reads {
 		s.gateway.Notice(op, &to.View)
 	}

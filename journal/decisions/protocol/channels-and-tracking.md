@@ -67,7 +67,7 @@ Nothing was run on 600 nodes. Counted, a hub that is asked for the quick beat ta
 
 ## What the checks found
 
-The simulator's publishers take up its clients' sessions, and each message is followed by a plain read at every node of its region. About 20,000 schedules found three flaws, all in older code: [an announcement inside a gap](../../bugs/recovery/an-announcement-inside-a-gap.md), and two [in the feed](one-feed-of-changes.md#what-the-simulator-found). Reading found one more: a tracked prefix began before the changes that it had passed over were shown everywhere.
+The simulator's publishers take up its clients' sessions, and each message is followed by a plain read at every node of its region. About 35,000 schedules found four flaws, all in older code: [an announcement inside a gap](../../bugs/recovery/an-announcement-inside-a-gap.md), and three [in the feed](one-feed-of-changes.md#what-the-simulator-found). Reading found one more: a tracked prefix began before the changes that it had passed over were shown everywhere.
 
 The suite `listeners` of `mutants` has 14 deliberate flaws, each of which was caught. Three more were tried, and left out because 300 to 600 schedules did not catch them: beginning a prefix with no poll, a tracked read without the floor, and not comparing a key's start with its read's view. Each needs a replica that answers while its floor trails by tens of milliseconds, so those three guards are unchecked.
 

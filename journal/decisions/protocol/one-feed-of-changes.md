@@ -66,6 +66,7 @@ Its watchers read a key once after each event, in any region, with that token al
 - **A mark alone can change a key.** A key that is read only for its mark was passed over if the replica's own store agreed with the read, so that `MSET` would not begin with a `del`. But a mark spoils a fill, even if its write never commits. This took about 12,000 schedules.
 - **One forgotten tombstone looks like another.** A source keeps quiet if it reads what it last published. Twice it read a miss with no version, and a watcher had read a value in between. That needs a source that trails by as long as tombstones last, which was 0.4 s in that schedule and is a minute in a cluster. Such a miss is now always published. This took about 3,500 schedules with listeners.
 - **A copy took the horizon past the watermark.** A copy's notes are due at the horizon. A replica that was cut from its peers went on moving its position for other regions, without reaching that, so a message was passed over. The position now stands still until it covers the horizon. This took about 12,000 schedules. Reading that code showed a second way: a key that was read only for its mark was compared with the store as the step ended, which might by then have the mark's value. It is now compared with the store as the step began.
+- **A step went back.** A replica's floor can fall, as after a peer has lost power. A source that was following a mark took a step at an earlier view, saw no mark, and stopped looking. Its position then passed the commit, until the value itself was written. Steps now never go back. This took about 30,000 schedules.
 
 The suite `feed` of `mutants` has 22 deliberate flaws. Six that random schedules missed, or seldom met, have stories or needed more schedules. All were caught but `anyErasEvents`, whose run met another failure first. `test/witness` watches the keys that are written once, from a node that changes every second or so. One run of 75 s with cuts, a kill, a wipe, a pause, a restore and a restart judged 26,859 keys and 3,705 tokens, with no fault in either.
 
