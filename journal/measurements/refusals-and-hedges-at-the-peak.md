@@ -31,6 +31,17 @@ A node avoided a replica whose reads took an eighth longer than the mean, and 2 
 | their p99 | 385; 479; 487; 578 | 289; 381; 315; 317 |
 | all bookings' p99 | 1,589; 1,401; 1,147; 999 | 537; 897; 1,221; 782 |
 
+## Hard traffic on one machine
+
+These are single runs of 6 s, with the nodes on three cores of a busy computer. No booking was aborted or turned away, and no answer was wrong. **The aim of 1.5 was missed in all.**
+
+| case | bystanders' p99, over a busy control's | |
+| --- | --- | --- |
+| a hot key, read 400,000 times a second | 2.4; 2.8 | Every call was served. The control has half as many calls, and the entry nodes' two cores were full. |
+| a hot key, written 100,000 times | 1.8 | Every call was served, and lag stayed under 0.2 s. |
+| a hot tag | 3.7 | 207,000 of 300,000 calls a second were served. |
+| a bulk load, against a quiet control | 4.0 | It made 26,000 writes a second. |
+
 ## Not built
 
 - **A node that tells its clients to leave.** After a crash, the dead nodes' clients may try a starved one, and take seconds to move on. It needs a new notice in four clients.
