@@ -22,17 +22,10 @@ func (p *peer) endDials() {
 	}
 }
 
-// SetStarved says whether the machine is far short of processors. Its dials then do not overlap. Even
-// refusals come late there, and dials to a dead machine's nodes would take all that its network can carry.
-// It needs the Owner's lock.
-func (m *Mesh) SetStarved(starved bool) { m.starved = starved }
-
 // dial starts one attempt.
 func (m *Mesh) dial(p *peer) {
 	n, ok := m.cluster.Node(p.id)
-	if p.nextDial = m.sweeps() + dialEvery; m.starved {
-		p.nextDial = m.sweeps() + pauseRefused
-	}
+	p.nextDial = m.sweeps() + dialEvery
 	if !ok || m.closed {
 		return
 	}

@@ -37,22 +37,15 @@ const (
 	bearableBatches = 20_000
 	// Each one more adds batchPatience, up to retryAfter.
 	batchPatience = 20 * time.Microsecond
-	// A machine whose rounds are starvedRound long can bear none, however few it sends. It neither starts
-	// nor answers a race within its region, so such a path waits until the relays' connection ends.
-	// See journal/bugs/recovery/a-starved-network-after-a-kill.md.
-	starvedRound = maxRound / 2
 )
 
 // load has about a second's batches, and the wait that they call for.
 type load struct {
 	batches  int
 	patience time.Duration
-	starved  bool
 }
 
 func (l *Links) weighLoad() {
-	l.load.starved = l.board != nil && time.Duration(l.board.round.Load()) >= starvedRound
-	l.SetStarved(l.load.starved)
 	excess := 0
 	if l.board != nil && l.board.round.Load() > 0 {
 		excess = max(l.load.batches*l.Nodes()-bearableBatches, 0)
@@ -79,7 +72,7 @@ func (l *Links) overdue(p *path) bool {
 
 // startRace reports false if the path is in one already, or has not waited long enough.
 func (l *Links) startRace(p *path) bool {
-	if p.race != noRace || p.keptBytes() == 0 || !l.overdue(p) || l.load.starved && l.near(p) {
+	if p.race != noRace || p.keptBytes() == 0 || !l.overdue(p) {
 		return false
 	}
 	h := header{kind: ping, session: p.theirs, number: p.acked}.encode()
@@ -90,9 +83,6 @@ func (l *Links) startRace(p *path) bool {
 
 // raced takes a ping or a pong.
 func (l *Links) raced(p *path, h header) {
-	if l.load.starved && l.near(p) {
-		return
-	}
 	if h.kind == ping {
 		answer := header{kind: pong, session: p.theirs, number: h.number}.encode()
 		l.sendDirect(p.id, answer[:], nil)
