@@ -23,12 +23,21 @@ Two of our reactions then keep it full. These are the starved machine's figures.
 | segments sent again, a second | under 10 | 800 to 1,000 |
 
 1. **Dials to the dead nodes overlap.** They are spaced out once one is refused, but the refusals now come after the dials have timed out.
-2. **Links seem to leave the relays.** About 170 of the 200 connections to live nodes had sent something in the last half second. Some of that may be races.
+2. **Links leave the relays.** About 170 of the 200 connections to live nodes had sent something in the last half second.
 
 What tips it over in the first half second was not found.
 
 ## What was tried
 
-A node shared one dial in each 50 ms among all its silent peers but partners, with 400 ms between a peer's dials at most. Dials fell to about 430 a second, and the collapse was the same: 1,115 and 1,234 aborts. It also slows the relinking after a cut within a region, so it was not kept.
+Each figure is one run.
 
-**Untried:** that, with a machine's links staying on the relays for as long as its nodes yield. `weighLoad` goes only by the batches that a machine sends, and a starved one sends few.
+| change | bookings aborted |
+| --- | --- |
+| A node shares one dial in each 50 ms among its silent peers, but for partners. Dials fell to about 430 a second. | 1,115; 1,234 |
+| No path ever races the relays. This was only a probe. | 453 |
+| That, and one dial a second to each peer | 11 |
+| Both, but only on a machine whose rounds are 8 ms or more, which also answers no race. This is commit 7e0922e7. | 453; 11 |
+
+So those two reactions are most of the collapse. None of the changes was kept. With the last, a busy machine takes up to 1 s to relink after a cut within its region, and up to 3 s to leave a stalled connection between relays. Sixty machines at their peak may have such rounds, and it was not run there or through the fault tests.
+
+**Next:** that commit, but going by whether the node yields, and with partners' dials left alone.
