@@ -70,7 +70,7 @@ func (s *Replica) standAside() {
 		}
 		s.group.commit(s.own().last, closed+1)
 	} else if !s.local().forked { // it has lost power, and a later stamp would say that it had not
-		s.group.commit(s.own().last, 0)
+		s.group.commit(s.own().last, s.watermark[s.home]+1)
 	}
 	s.id.Survivor = s.id.Survivor || s.id.Complete
 	s.stepDown()

@@ -64,7 +64,7 @@ Another model read the protocol against each row of a58caa59's table of failures
 
 | case | what happened | now |
 | --- | --- | --- |
-| Both peers are destroyed before the coordinator hears from either. It syncs, and at any later time loses power. | It dropped the entry as uncommitted, though the manual gives up only writes that the destroyed replicas alone held. | A refounding that lacks a peer's disk waits until every disk has committed the end of its own log. The entries keep their first stamps, or the replica would seem to have outlived the loss. |
+| Both peers are destroyed before the coordinator hears from either. It syncs, and at any later time loses power. | It dropped the entry as uncommitted, though the manual gives up only writes that the destroyed replicas alone held. | A refounding that lacks a peer's disk waits until every disk has committed the end of its own log. The entries get the lowest stamps that its watermark allows, or the replica would seem to have outlived the loss. |
 | Only the coordinator has `sync = "always"`, as while a cluster takes that up. | Its peers vouched, and so no disk had the write. | It asks for no vouches. |
 
 If all three keep their disks and lose power, such an entry is still dropped. It is then one of the group's last writes, which the manual gives up. Keeping it would only add possible dependents of lost writes.
