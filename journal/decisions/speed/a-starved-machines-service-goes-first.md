@@ -48,6 +48,17 @@ The stand-in had four machines of one core and ten nodes, on a shared host. Thes
 | | turned away | 0.4%; 1.3% | none |
 | 62%, at 45,000, and another is killed | bookings aborted | 1,264 | 1,416 |
 
-The other machines' bookings were no slower. Its nodes went from 0.18 to 0.22 cores to 0.15 to 0.19. In the last row most nodes are in every quorum, so the rule is off, and both builds collapse. So does bebc17bb, with 1,480 aborted. Why is not traced.
+The other machines' bookings were no slower. Its nodes went from 0.18 to 0.22 cores to 0.15 to 0.19. In the last row most nodes are in every quorum, so the rule is off, and both builds collapse. So does bebc17bb, with 1,480 aborted: [the machine's network is starved](../../bugs/recovery/a-starved-network-after-a-kill.md).
+
+A lower weight leaves more to that network and the relay too, so we tried it in that case:
+
+| the starved machine's nodes | bookings aborted, in each run |
+| --- | --- |
+| keep their full weight | 1,264; 1,020 |
+| follow the rule | 1,416; 878; 936; 1,155 |
+| are lowered while they yield, even in every quorum | 1,111; 1,037; 791 |
+| are all lowered by hand, 4 s before the kill | 196; 0 |
+
+The third is no clear gain, and could starve a quorum beside other busy programs, so it was not kept. The last row is worth following up: in the third, one to four of the ten nodes were not yielding. With six nodes and 68% lost, one run in two went badly with the rule (none aborted) and without it (17).
 
 **The rule as it stands has not been timed by itself on sixty machines.**
