@@ -170,7 +170,10 @@ func TestANodeThatTracksTooManyKeysInvalidatesSome(t *testing.T) {
 		for v := c.Do("PING"); v.Kind == resp.Push; v = c.Reply() {
 			invalidated++
 		}
-		if kept := len(cluster.servers[1].audience.tracked); kept > maxTrackedKeys || kept+invalidated != read {
+		a := &cluster.servers[1].audience
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if kept := len(a.tracked); kept > maxTrackedKeys || kept+invalidated != read {
 			t.Errorf("of %d keys it tracks %d, and has invalidated %d", read, kept, invalidated)
 		}
 	})
