@@ -87,3 +87,40 @@ Any other way must keep every shard's time from passing a write that has yet to 
 | --- | --- |
 | Write a lone plain `SET` along with its first round, and again if that finds a higher version | Readers with older tokens could see the value, then the other, then the value again. |
 | Answer a `DEL` of an absent key from its first round | Its tombstone also ends the fills that are under way. |
+
+## A third look
+
+**The floor is the same writes with no order.** Pipelined `WP.SET`s need no marks and take one round. In one run on shared cores, 128 deep:
+
+| | thousands a second | µs of the entry node for a key | of each peer |
+| --- | --- | --- | --- |
+| `WP.SET` | 82 | 6.3 | 3.4 |
+| plain `SET` | 36 | 16.6 | 10.0 |
+| `WP.DEL` | 68 | 7.9 | 4.0 |
+| plain `DEL` | 37 | 14.6 | 8.7 |
+
+So order costs a factor of about two. If it cost nothing, `SET` would just reach Valkey's rate, and `DEL` half of it.
+
+Three small savings were kept, which take 5 to 7% off the entry node's CPU in each of three pairs of runs. A mark now settles after its value where both are due, so it is never stored. An applied value looks for a later write by two versions, and not by a whole lookup. The third came after those runs: a write above every fill and result is not checked for being buried.
+
+| not built, on paper | what it would give | why not |
+| --- | --- | --- |
+| One mark for each shard, which the store knows as such | About 0.8 of Valkey's rate 128 deep, and nothing 16 deep, where 12 shards take as many marks as the keys did | A mark is also a rival of fills, and leaves its dot in its key's history. Each key would need that without an entry of its own. |
+| One request for a shard's marks, which stay an entry each | A tenth of the entry node | The store has most of the cost, and every wait of a replica holds one key. |
+| Marks sent with the first round, and again if that finds a higher version | One trip of three | A version that leads cannot be told from a concurrent write's without trusting clocks. So with many connections most runs would be marked twice. |
+| Answer a `DEL` of an absent key without its decider | Half of its 13 wake-ups | It could erase a lock that was taken meanwhile, and answer 0. |
+
+These are three turns at e1202d90, by `bench/compare.sh --keys 200000`, with each side's servers on three cores. Three scenarios ran at once on a 32-core machine whose host was busy: its cores waited 15 to 33 s in a turn. **Every target is still missed,** and the savings above are lost in the noise.
+
+| | Waypoint | Valkey | ratio of the medians | target |
+| --- | --- | --- | --- | --- |
+| `SET`, 16 deep, thousands a second | 13.6; 13.2; 8.7 | 34.7; 31.2; 36.9 | 0.38 | 1 |
+| `SET`, 128 deep | 38.9; 46.8; 35.1 | 70.1; 64.9; 78.9 | 0.55 | 1 |
+| `DEL`, 128 deep | 34.3; 43.0; 40.3 | 127; 151; 129 | 0.31 | 1 |
+| stock clients on three nodes, thousands of operations for each CPU-second | 20.2; 19.2; 19.3 | 22.3; 21.1; 20.5, on nine | 0.91 | 1.2 |
+| on nine nodes | 11.3; 11.5; 11.3 | the same | 0.54 | 0.6 |
+| their booking p99 there, ms | 59; 98; 74 | 17; 45; 35 | 2.1 | |
+| pipelined and direct, at each side's highest rate: thousands a second | 383; 747; 525 | 469; 553; 546 | 0.96 | |
+| thousands for each CPU-second there | 141; 249; 179 | 164; 189; 187 | 0.96 | 2 |
+
+Nine nodes' 0.54 is no gain of these changes. They nearly fill three cores, so they probably work in rounds, and pay for that in the p99.

@@ -63,3 +63,16 @@ At a58caa59 those were 350 and 520 functions, with 2,500 and 6,900 statements.
 ## What stands in the way
 
 A round's first call pays for cold code and for chains of dependent loads, in many steps that each have a reason. On sixty machines `Gateway.choose` has 1.3% of a node, probably because keys are steered away from their first replica, as two in five were here.
+
+## The stand-in's highest rate
+
+Ten machines of ten nodes ran on 30 cores at e1202d90, for 4 s at each rate. The host was busy, and kept the cores waiting for 112, 51 and 42 s in turns of about 45 s. No answer was wrong, and no booking was aborted. **The target, 1.47 million a second with a p99 under 1 s, is missed.** Only the calmest turn held 1.1 million.
+
+| offered | millions done | booking p99, ms | turned away | µs of nodes |
+| --- | --- | --- | --- | --- |
+| 400,000 | all | 688; 338; 401 | none | 23.8; 26.6; 26.8 |
+| 1.1 million | 0.77; 1.07; 1.10 | 3,277; 1,671; 963 | 34%; 0; 0 | 15.1; 11.0; 10.4 |
+| 1.47 million | 1.09; 1.27; 1.38 | 1,942; 2,703; 2,277 | 36%; 20%; 10% | 11.7; 11.2; 10.3 |
+| 1.8 million | 1.02; 1.06; 1.28 | 2,023; 1,778; 2,146 | 57%; 54%; 40% | 12.3; 11.7; 10.4 |
+
+Less was done at 1.8 million than at 1.47 in every turn, which was not traced. The bare cluster and a58caa59 were not run beside these.
