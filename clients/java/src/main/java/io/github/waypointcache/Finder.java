@@ -84,8 +84,12 @@ final class Finder {
     while (!missing.isEmpty() && leased == null) {
       Slot first = missing.get(0);
       awaitLease(first, giveUpAt);
-      lookUp(missing.subList(1, missing.size()));
       leased = first.isFound() ? null : first;
+      missing.removeIf(Slot::isFound);
+      if (first.value != null) { // whoever loaded it has probably filled the rest, and one command reads them all
+        read();
+      }
+      lookUp(missing.stream().filter(slot -> slot != first).toList());
       missing.removeIf(Slot::isFound);
     }
   }

@@ -64,7 +64,7 @@ final class Journey {
     }
     // The first retry goes elsewhere at once, unless the cause is load. So does one that can leave a broken connection.
     Routes routes = region.routes();
-    boolean canLeave = cause.is("UNAVAILABLE") && round < routes.home().size() && routes.healthy(failed) != null;
+    boolean canLeave = cause.is("UNAVAILABLE") && round < routes.home().size() && routes.hasUnbroken(failed);
     if (round == 1 && !cause.is("BUSY") || canLeave) {
       return 0;
     }

@@ -40,6 +40,10 @@ final class Lane {
     return connection;
   }
 
+  boolean isBroken() {
+    return connection != null && connection.failure() != null;
+  }
+
   boolean uses(Connection other) {
     return other == connection && !node.isRetired();
   }

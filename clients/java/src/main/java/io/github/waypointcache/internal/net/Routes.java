@@ -51,7 +51,7 @@ record Routes(List<Node> home, List<Node> abroad) {
   }
 
   /** Returns the best node but one that is not down, or null. Resting ones come late, and the slowest outlier last. */
-  Node healthy(Node except) {
+  private Node healthy(Node except) {
     Node best = null;
     for (Node node : home) {
       if (node == except || node.isDown()) {
@@ -82,6 +82,11 @@ record Routes(List<Node> home, List<Node> abroad) {
       }
     }
     return abroad.stream().filter(node -> !node.isDown()).findFirst().orElse(home.get(next % home.size()));
+  }
+
+  /** Whether any node but one may yet answer. It may only be slow, as while a client starts on a busy machine. */
+  boolean hasUnbroken(Node except) {
+    return home.stream().anyMatch(node -> node != except && !node.main.isBroken());
   }
 
   /** Returns a connected node that could take another's calls, or null. One on another machine is best. */
