@@ -4,7 +4,7 @@
 #   JEDIS=DIR bench/java/compare.sh HOST:PORT
 #
 # DIR has the jars of Jedis and its dependencies. THREADS, SECONDS_EACH and ROUNDS default to 64, 10 and 3. Use taskset
-# to keep it off the cluster's cores.
+# to keep it off the cluster's cores. CLIENTS chooses among waypoint, jedis and jedis-tokens.
 set -euo pipefail
 address=${1:?give the address of a node}
 cd "$(dirname "$0")/../.."
