@@ -3,8 +3,6 @@ package bench
 import (
 	"context"
 	"io"
-	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,47 +10,50 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 )
 
-// shutGate turns every session away at once, and notes the most goroutines that there were.
-type shutGate struct {
-	*fake
-	most atomic.Int64
+// shutGate turns every session away at once.
+type shutGate struct{ *fake }
+
+func (shutGate) Get(context.Context, *driver.Session, []string, bool) ([][]byte, error) {
+	return nil, driver.ErrTurnedAway
 }
 
-func (s *shutGate) Get(context.Context, *driver.Session, []string, bool) ([][]byte, error) {
-	s.most.Store(max(s.most.Load(), int64(runtime.NumGoroutine())))
-	return nil, driver.ErrTurnedAway
+// oneWorkerTurnsAway has arrive put so many sessions in line. The test plays the scheduler: of two idle
+// workers, it runs the first that is called, and never gets to the second. No third may be hired.
+func oneWorkerTurnsAway(t *testing.T, sessions int, arrive func(g *generator, r *region, due time.Time)) {
+	t.Helper()
+	g, gate := newGenerator(testConfig(), testTarget(nil), io.Discard, nil), shutGate{&fake{}}
+	g.driver, g.meter.record.Seconds = gate, make([]report.Tally, 1)
+	first, second := &worker{session: session{g: g}, call: make(chan struct{}, 1)}, &worker{call: make(chan struct{}, 1)}
+	g.crew.idle, g.crew.dismissed = []*worker{second, first}, true // so the first returns once the line is empty
+
+	arrive(g, &region{entries: []driver.Cache{gate}}, g.meter.start.Add(-time.Second))
+	if len(first.call) != 1 || len(second.call) != 0 {
+		t.Fatalf("the arrivals called %d and %d; want only the first worker", len(first.call), len(second.call))
+	}
+	first.work()
+	g.crew.running.Wait()
+	if refused := int(g.meter.record.Outside.TurnedAwayBookings); g.crew.hired != 0 || len(second.call) != 1 || refused != sessions {
+		t.Errorf("%d more workers were hired and %d called for %d sessions, of which %d were turned away", g.crew.hired, len(second.call), sessions, refused)
+	}
 }
 
 func TestSessionsThatAreTurnedAwayNeedNoGoroutinesOfTheirOwn(t *testing.T) {
 	const sessions = 4000
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	g, gate := newGenerator(testConfig(), testTarget(nil), io.Discard, nil), &shutGate{fake: &fake{}}
-	g.driver, g.meter.record.Seconds = gate, make([]report.Tally, 1)
-	r, before := &region{entries: []driver.Cache{gate}}, runtime.NumGoroutine()
-	for id := range uint64(sessions) {
-		g.assign(arrival{kind: bookingSession, id: id, region: r, due: g.meter.start.Add(-time.Second)})
-	}
-	g.crew.dismiss()
-	if made, refused := gate.most.Load()-int64(before), g.meter.record.Outside.TurnedAwayBookings; made > sessions/10 || refused != sessions {
-		t.Errorf("%d goroutines for %d sessions, of which %d were turned away", made, sessions, refused)
-	}
+	oneWorkerTurnsAway(t, sessions, func(g *generator, r *region, due time.Time) {
+		for id := range uint64(sessions) {
+			g.assign(arrival{kind: bookingSession, id: id, region: r, due: due})
+		}
+	})
 }
 
 func TestGuestsThatEndAtOnceNeedNoGoroutinesOfTheirOwn(t *testing.T) {
 	const guests = 4000
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	g, gate := newGenerator(testConfig(), testTarget(nil), io.Discard, nil), &shutGate{fake: &fake{}}
-	g.driver, g.meter.record.Seconds = gate, make([]report.Tally, 1)
-	var packed []byte
-	for range guests {
-		due := g.meter.start.Add(-time.Second)
-		h := handoff{Due: due, Trip: &trip{Booking: true, Began: due, Hops: []hop{{Fares: 1}}}, Carried: &carried{Token: driver.NewToken}}
-		packed = h.pack(packed)
-	}
-	before := runtime.NumGoroutine()
-	g.welcome(&region{entries: []driver.Cache{gate}}, packed, time.Now())
-	g.crew.dismiss()
-	if made, ended := gate.most.Load()-int64(before), g.meter.record.Outside.TurnedAwayBookings; made > guests/10 || ended != guests {
-		t.Errorf("%d goroutines for %d guests, of which %d ended", made, guests, ended)
-	}
+	oneWorkerTurnsAway(t, guests, func(g *generator, r *region, due time.Time) {
+		var packed []byte
+		for range guests {
+			h := handoff{Due: due, Trip: &trip{Booking: true, Began: due, Hops: []hop{{Fares: 1}}}, Carried: &carried{Token: driver.NewToken}}
+			packed = h.pack(packed)
+		}
+		g.welcome(r, packed, time.Now())
+	})
 }
