@@ -43,10 +43,15 @@ var tallies = []tally{
 	{"field", []string{"HINCRBY", "n", "1"}, []string{"HGET", "n"}, nil},
 	{"list", []string{"RPUSH"}, []string{"LLEN"}, []string{"LRANGE", "0", "-1"}},
 	{"set", []string{"EVAL", "redis.call('SADD', KEYS[1], ARGV[1]) return redis.call('SCARD', KEYS[1])"}, []string{"SCARD"}, []string{"SMEMBERS"}},
-	// These are padded, so that forty items give them pages.
-	{"ranks", []string{"EVAL", "redis.call('ZADD', KEYS[1], ARGV[1] % 97, ('0'):rep(200) .. ARGV[1]) return redis.call('ZCARD', KEYS[1])"}, []string{"ZCARD"}, []string{"ZRANGE", "0", "-1"}},
-	{"roster", []string{"EVAL", "redis.call('HSET', KEYS[1], ARGV[1], ('0'):rep(200)) return redis.call('HLEN', KEYS[1])"}, []string{"HLEN"}, []string{"HKEYS"}},
+	// The first items of these are padded, so that three give them pages.
+	{"ranks", []string{"EVAL", padding("ZCARD") + "redis.call('ZADD', KEYS[1], ARGV[1] % 97, pad .. ARGV[1]) return n + 1"}, []string{"ZCARD"}, []string{"ZRANGE", "0", "-1"}},
+	{"roster", []string{"EVAL", padding("HLEN") + "redis.call('HSET', KEYS[1], ARGV[1], pad) return n + 1"}, []string{"HLEN"}, []string{"HKEYS"}},
 	{twinned, []string{"EVAL", "redis.call('INCR', KEYS[2]) return redis.call('INCR', KEYS[1])"}, []string{"GET"}, nil},
+}
+
+// padding returns Lua that sets n to a collection's size, and pad to some zeros.
+func padding(size string) string {
+	return "local n = redis.call('" + size + "', KEYS[1]) local pad = ('0'):rep(n < 3 and 3000 or 50) "
 }
 
 type shopper struct {
