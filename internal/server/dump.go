@@ -68,8 +68,7 @@ func (c *plainSession) wpPart(args [][]byte) error {
 		return err
 	}
 	r := plain(gateway.Get, args[1])
-	r.trials = keycmd.AppendTrial(nil, args[1], command)
-	r.Excerpts, r.Value = true, r.trials
+	r.try(args[1], command)
 	c.placeListing(r)
 	return c.buildFrom(r, c.step(r), func(found []gateway.Result, room int) int {
 		return c.answerOutcome(keycmd.Call{Command: command}, stateOf(&found[0]), room)

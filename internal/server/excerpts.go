@@ -9,7 +9,14 @@ import (
 )
 
 // A read finds only the head of a large collection. Unless its command can run on this node's own replica,
-// the read is made again with that command, and then brings the pages that it needs; see keycmd/excerpt.go.
+// the read must take that command along, and then brings the pages that it needs; see keycmd/excerpt.go.
+// A WP.READ always does. A plain read is made again if it has to.
+
+// try has a read of one key take its command along.
+func (r *request) try(key, command []byte) {
+	r.trials = keycmd.AppendTrial(nil, key, command)
+	r.Excerpts, r.Value = true, r.trials
+}
 
 // lacksPages reports whether a read has found such a head, and was not made for its commands.
 func (r *request) lacksPages() bool {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/gateway"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
-	"github.com/waypoint-cache/waypoint/internal/shared/keycmd"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -117,11 +116,6 @@ func (c *pipeline) startGathering(r *request) {
 // again, it changes r's outcome to the later one. Any goroutine may call it.
 func (c *pipeline) gather(r *request) (*body, error) {
 	for attempt := 1; ; attempt++ {
-		if r.form.style == asOutcome && r.lacksPages() {
-			if err := c.readExcerpts(r, keycmd.AppendTrial(nil, r.Keys[0], r.form.call.Command)); err != nil {
-				return nil, err
-			}
-		}
 		if totalSize(r.Results) > keyspace.MaxReadBytes {
 			return nil, gateway.ErrTooLarge
 		}
@@ -130,7 +124,7 @@ func (c *pipeline) gather(r *request) (*body, error) {
 			return nil, err
 		}
 		var err error
-		if attempt > attemptsInPieces || r.trials != nil && r.Results[0].Withheld > 0 { // no version names an excerpt
+		if attempt > attemptsInPieces || r.trials != nil && r.Results[0].Withheld > 0 && r.hasCollection() { // no version names an excerpt
 			err = c.readAgain(r, keyspace.MaxValueBytes, b.reserved)
 		}
 		if err == nil {

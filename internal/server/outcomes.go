@@ -212,7 +212,7 @@ func (c *plainSession) answerQueued(queue []queued, results []gateway.Result, ro
 
 // runCommand gives a WP.READ its reply, if that is small and the value is in hand. It reports false otherwise.
 func (r *request) runCommand() bool {
-	if r.Withheld > 0 || r.lacksPages() {
+	if r.Withheld > 0 {
 		return false
 	}
 	var reply []byte

@@ -44,7 +44,7 @@ So a collection's revision leaps to the time of its shard's last loss or restore
 
 ## Reads
 
-Reading commands ran on the entry node, on the whole value. On a node with a replica they now read pages in place. Any other node reads again, and sends its commands. The replica runs them only to see which pages they touch, and appends those to the head. The node then runs them on that **excerpt**.
+Reading commands ran on the entry node, on the whole value. On a node with a replica they now read pages in place. Any other node sends its commands with the read: at once for `WP.READ`, and in a second read for a plain command, which keeps small collections on the short path. `WP.READ` first read twice too, until the witness showed one that took 114 ms. The replica runs them only to see which pages they touch, and appends those to the head. The node then runs them on that **excerpt**.
 
 Sending back the replies would save a run. But room for replies, both versions of RESP, transactions across tags and read-only scripts all work on values, and so needed no change. The usual read carries no command, so it has no new question but one flag in the gateway.
 
