@@ -50,6 +50,7 @@ func TestMigrationAndBackupKeepLargeCollections(t *testing.T) {
 	check(second)
 	wantOutput(t, "4 skipped", "import", "--dir", second.Dir(), file)
 
+	second.Home("resume") // a restore halts decisions
 	resptest.Dial(t, second.Node("us-east-1").Addr).Expect("LTRIM log 5 6", "+OK")
 	wantOutput(t, "4 cached", "import", "--overwrite", "--dir", second.Dir(), file)
 	check(second)
