@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 )
 
 // crew is the goroutines that run sessions. Each runs one after another, so that its stack
@@ -100,6 +102,8 @@ func (w *worker) work() {
 	if w.yields {
 		awaitProcessor()
 	}
+	// Workers that queue for the meter are about to be free. This one goes behind them before it hires another.
+	w.g.meter.edit(func(*report.Record) {})
 	for a, ok := w.take(nil); ok; a, ok = w.take(&a) {
 		if a.kind == guestSession {
 			w.takeOver(a)

@@ -31,5 +31,6 @@ On sixty machines at 4.4 million, in single runs of 12 s, each pair on one clust
 | before | 618; 909 and 930 | 5,100; 5,950 | 8.3; 9.3 |
 | after | 373; 414 | 5,750; 6,450 | 7.7; 8.4 |
 | after, with two [trial settings](../speed/a-starved-machines-service-goes-first.md#options-on-sixty-machines) of the nodes | 403; 487 and 426; 487 | 5,800; 5,900 and 4,800; 5,200 | 7.7; 8.3 and 8.1; 8.7 |
+| after, on other machines and a later build | 537; 659 | 5,200; 5,400 | 7.9; 8.5 |
 
-So roaming now costs 11 to 21% of the median, where it cost 49%. Not all of that is this change. The later nodes were cheaper and left 0.9 cores idle in place of 0.7, and a machine with more room loses less to any extra work. Its rounds also shorten, so the counts of packets say little. The roaming p99 is still that of the most starved machine: 2.5 and 4.5 s with one that lost over two cores, and 0.8 to 1.2 s in the other five regions.
+So roaming now costs 11 to 23% of the median, where it cost 49%. Not all of that is this change. The later nodes were cheaper and left 0.9 cores idle in place of 0.7, and a machine with more room loses less to any extra work. Its rounds also shorten, so the counts of packets say little. The roaming p99 is still that of the most starved machine: 2.5 and 4.5 s with one that lost over two cores, and 0.8 to 1.2 s in the other five regions.

@@ -61,4 +61,4 @@ A lower weight leaves more to that network and the relay too, so we tried it in 
 
 The third is no clear gain, and could starve a quorum beside other busy programs, so it was not kept. The last row is worth following up: in the third, one to four of the ten nodes were not yielding. With six nodes and 68% lost, one run in two went badly with the rule (none aborted) and without it (17).
 
-**The rule as it stands has not been timed by itself on sixty machines.**
+**The rule as it stands has not been timed by itself on sixty machines.** The one set that ran it had no machine that lost much over one core.

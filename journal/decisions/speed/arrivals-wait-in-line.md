@@ -24,3 +24,7 @@ In the stand-in, with four machines of one core and the bare cluster, 140,000 op
 | a line | 2.1 s | 0 | 19% | 7.9, as the others | 1.5 s |
 
 A real service that starts a goroutine for each request has the same trouble, and must bound that itself. So this gain is the benchmark's and not the product's. Figures of a58caa59 that use its own generator include the collapse.
+
+## A queue at the meter
+
+A worker that lost its processor while it held the meter's lock made the next ones queue there, and each of those had hired another. Under the race detector on crowded cores, 4,000 sessions that ended at once then made up to 2,000 goroutines, in 29 runs of 320. A new worker now waits its turn at the meter before it takes a session. None of 320 runs then passed 400.
