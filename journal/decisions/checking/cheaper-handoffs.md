@@ -24,7 +24,7 @@ A guest also used to get a goroutine as it came, which slept until the hop was d
 
 The stand-in has only three neighbours, so it cannot show the packets. At 120,000 operations a second, in one run each, a generator took 8.9 µs an operation before and 8.5 after.
 
-On sixty machines at 4.4 million, in single runs of 12 s, each pair on one cluster:
+On sixty machines at 4.4 million, in single runs, each pair on one cluster:
 
 | | the typical booking, ms: plain; roaming | packets a second | µs of the generator |
 | --- | --- | --- | --- |
