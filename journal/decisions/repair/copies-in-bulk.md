@@ -88,9 +88,18 @@ These are single runs of `bench/repair.sh` on five cores that the nodes, the loa
 
 **A founder copies two shards at a time** from a source in another region, so that its peers can take those while it fetches the next. In the simulator, with eight shards and nodes that each take in 400 kB a second, the founder was full after 27 s and all three after 38. With all eight at once, that story had not ended after 120 s. It has not been timed on real processes. To have all three copy from afar would triple the bytes on the long link.
 
+## Noise
+
+A trace on a busy machine showed the rate at its floor most of the time, for two reasons.
+
+- It fell three times as fast as it rose, so delays that passed the limit a quarter of the time stopped a copy. It now moves in proportion to the distance from the limit.
+- The copier's word that it was busy stood until its next request, which a slowed copy sent seconds later. It now counts for 200 ms.
+
+Neither was timed alone, and [together they gain nothing on a quiet machine](../../measurements/sixty-million-keys.md#large-values).
+
 ## What is left
 
-- A start reads as fast as it can, and serves no shard before it has loaded all.
-- Tables are built under the node's lock, a step at a time.
-- A node that has been away for long loads its images even if nearly all their values are out of date.
+- A copy's steps go into the table under the node's lock. That was under half of the copier's CPU, and the p99 is the limit first.
+- A node that has been away for long loads its images even if nearly all their values are out of date. Each shard's copy does [overlap the loading of the next](../restarts/serving-while-images-load.md).
 - A copy that is broken off begins its shard again.
+- A new region has not been timed over a link of known speed.

@@ -27,6 +27,10 @@ Each arena has a goroutine. It reads, checks and decodes with no lock. It fills 
 
 Loaders go in order. One more may run while those that do are busy for three quarters of the time, so a slow disk gives the first shard all of itself. One thread is left for calls. While calls take over 2 ms at each stage, here or at a neighbour, only one loader runs.
 
+## Figures
+
+A crash of 3.5 GB took 7.1, 6.6 and 9.3 s, against 12.7, 8.8 and 8.6, with other changes too. With 60 million keys, the first of four shards served after 20 s of 57. [The measurements](../../measurements/sixty-million-keys.md) have the rest, and a p99 that misses its aim. Eight deliberate flaws of loading and damage were tried, and the simulator caught each.
+
 ## Options
 
 | option | verdict |

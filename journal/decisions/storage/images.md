@@ -39,7 +39,7 @@ An **image** is a file of checksummed blocks, which hold records exactly as the 
 | **Join each step into the replica's own table, under the lock** | All of those work as they did. In a profile of an early build on busy cores, the lock's part was 29% of the copier's CPU, or under 0.2 ms for a step of 128 KiB. New huge pages took 34%, on other threads. |
 | Load the images first, as named at a checkpoint's beginning | Not built. If the journal then ended before that checkpoint did, the store would have values without the mixed prefixes and losses that must precede them. |
 | Skip the journal, and take from peers all that changed since the image | Unsound. They have purged the tombstones of that time. |
-| Serve each shard as soon as its image is loaded | Not built. The disk is the limit, so the last shard would come no sooner, and recovery would have to allow for a node that has half started. After a copy, each shard does serve by itself. |
+| Serve each shard as soon as its image is loaded | Not built at first, since the last shard would come no sooner. It [was later](../restarts/serving-while-images-load.md). |
 | Ship raw slabs; keep the memory through a crash | Not built. The first saves at most 40% of the copier's CPU, and ties releases to one layout. The second needs a store that survives a torn write, and does nothing for a new pod. |
 
 Two details carried much of the speed. Keys come in hash order, and so crowd the front of each growing segment: `Table.Reserve` gives one segment at a time its final size. And blocks reached huge pages before the kernel had made them, which took small ones that it then copied. That was 10% of the copier's CPU, under the lock, so `Arena.Fill` asks up to 16 MiB ahead. Neither was timed alone.
@@ -56,7 +56,7 @@ Three nodes of 3.3 GB had four cores each and one disk, under the same load. The
 
 Images loaded at 2.3 to 2.8 GB/s, and segments replayed at about 0.85. The quicker start takes more of the disk that its peers sync to, for a shorter time. With cores of its own, a58caa59 was far quicker than the first table led us to expect.
 
-**Sixty million keys** of 16 B took 4.9 GB on each of three nodes, which shared five busy cores with 3,000 checked operations and 5,000 overwrites a second. Journals were in memory. In one run, a start took 51 s with a checkpoint under way, 19 s just after a rebuild, and 15 s after 70 s away. The rebuild took 129 s, held back by its pacing. A checkpoint took 160 s at about 35 million keys. Every key then had its last write. No profile showed a step that grows faster than the data. An hour of overwrites and expiry was not run.
+**Sixty million keys** of 16 B took 4.9 GB on each of three nodes, which shared five busy cores with 3,000 checked operations and 5,000 overwrites a second. Journals were in memory. In one run, a start took 51 s with a checkpoint under way, 19 s just after a rebuild, and 15 s after 70 s away. The rebuild took 129 s, held back by its pacing. A checkpoint took 160 s at about 35 million keys. Every key then had its last write. No profile showed a step that grows faster than the data. [A later run](../../measurements/sixty-million-keys.md) added an hour of overwrites and expiry.
 
 ## What it costs
 
