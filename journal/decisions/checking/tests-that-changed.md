@@ -777,3 +777,46 @@ An independent model read every change to an existing test, to the simulator and
 That reading goes up to 5dddf2f1. Its own changes to tests restore or add cases, and no other model has read them.
 
 Two tests failed by chance afterwards, and their causes were mended with no second reader. The scripted server of Python's `test_waits.py` now answers `TIME` with a time, since the client rightly hung up on `OK`. The control tests on fake time found a goroutine that waited for ever on a Raft group that had ended; the product no longer starts it.
+
+## A check of the changes since bebc17bb
+
+An independent model read every change to an existing test, to the simulator and to `test/witness`, up to ca1c861b. Those that are not below only add cases, or follow a rename or a new text of an error. No existing seed or time limit changed, and the oracle has no new excuse.
+
+| change | verdict |
+| --- | --- |
+| Reads end at 100 ms again (b86700ac) | **The promise is back.** The longer wait and the cap on an answered read's `TokenWait` are gone. A refused read still reports at most 88 ms, as at a58caa59. |
+| Three stories replace `TestABusyNodeWaitsForAStarvedReplicasReportsButNotForAPausedOnes` | **Stricter in time, but narrower.** Two fail if the floor does not trail, and one if a held read may outlast its deadline. None has a busy node whose reads must all be answered at the first try, or refused in time beside a paused replica. The old story has both, passes unchanged, and should come back. |
+| `TestVouchesOutliveTheDisksOfBothPeers` (e1a36288) | Stricter: the write must survive a loss of power too. It fails if the end of the log is not kept. The new story of `sync = "always"` fails without its rule. |
+| `TestARestoreUndoesNoDeleteThatIsOnItsWay` and `TestANewClusterTakesExportsOfAnyAgeThoughItEvictsAndIsCut` (b79e607b) | **Narrower, with the product.** An import can no longer begin in a cut, so both begin it first, and count its first row. The other assertions are the same. But their deletes now follow the import's start, so rows that were dated by that start would pass. We tried the old order by hand: the import waited for the healing, and undid no delete or set. |
+| `TestARestoreNamesARowThatAnIncrementHasEqualled` resumes decisions | As strict. Its next decision needs that. |
+| The script of a hold after an imported backup is gone | Fixed. Two ordinary tests and the simulator's operator demand the halt. The operator allows a refusal only between an import and `home resume`. |
+| `TestHomesCountNoValueThatStays` | Stricter: the delete may not be refused. |
+| The simulator's stories of images wait for the loading | As strict, by reading: they look at the step in which it ends. |
+| A watcher's read counts the regions that there were when it got its token | Right, by reading: the token cannot have a later region's time. Copies beside eviction are judged now too. |
+| Ledgers in pages | As strict. They skip `awaitValue`, but `lastOfPages` demands the same agreement of every node. |
+| `TestRebuildsThatAreInterruptedLeaveWholeImages` | As strict. It damages half of the images in place of one, and needs a warning for each that the start has kept, and for at least one. |
+| `WP.EXPORT` in the test of room for replies has a string | As strict: `WP.PART` has the hash. |
+| rueidis's `DoCache` must succeed, where it had to fail | It follows the new feature. |
+| The trial of rueidislock, which is new | It is repeated after any node's refusal, with no limit but the test's own. |
+| Java's run of the clients' stories, which is new | It leaves out those of features that it lacks, which `javaLacks` names. The other clients get every story. |
+
+### The manual
+
+One guarantee is narrower, with its step in the changelog: an import without `--overwrite` needs every region as it begins. The changelog lacked steps for `WP.EXPORT` of a large collection, the order of a large set, `CLIENT TRACKING ON OPTIN` in RESP2, and the keys that hold messages. It has them now.
+
+The sentence on a late group said that reads need not wait for it. Plain reads do, and so do those with a newer token. The table of refusals now says so.
+
+**A cut that goes by one replica (037ba946) weakens no guarantee of a58caa59,** by reading. A replica still answers only a view that its own watermark covers, so a cut that runs ahead causes a wait or a refusal, and no stale read. A visible write's past may be on one disk of this region. To lose it takes that disk and the past's own region, beside the crash. The manual already gave that up, as a region that is lost during a second failure. `TestAWriteThatTheCutPassedAYielderForOutlivesItsPastsRegion` has the lost region and a kill, but not the lost disk.
+
+### Trials on real processes
+
+Each had two regions of three nodes, at ca1c861b. None gave a wrong answer. They are short, and no flaw was laid in to prove them.
+
+| trial | size |
+| --- | --- |
+| Scripts change a large hash, sorted set and list, each with an invariant. Nodes and whole regions are killed, paused and cut off. | 15,474 changes and 2,549 whole reads. Twelve exports from meanwhile were each imported whole. |
+| Random commands on the four types, with renames, against Valkey. Between them come cuts, kills of all nodes, wipes, a change of home and a restore. | 3,500 commands; 160 whole collections compared, with up to 11,682 items |
+| A plain read after each message, and tracked copies, under kills, cuts, pauses and wipes | 86,903 messages, none out of order, and no gap after a subscription's first second; 86,764 reads after them, none stale; 212 copies right at the end |
+| 34 pairs of a read and a change, from each region to each, with and without `BCAST` | 268 of 272 were invalidated, and a read then showed the change, unless that was a new TTL. The other four read with `GETEX`, which Valkey does not track either. |
+
+Loss of power, eviction, scopes and the Go client's local copies were not tried.
