@@ -102,4 +102,4 @@ Neither was timed alone, and [together they gain nothing on a quiet machine](../
 - A copy's steps go into the table under the node's lock. That was under half of the copier's CPU, and the p99 is the limit first.
 - A node that has been away for long loads its images even if nearly all their values are out of date. Each shard's copy does [overlap the loading of the next](../restarts/serving-while-images-load.md).
 - A copy that is broken off begins its shard again.
-- A new region has not been timed over a link of known speed.
+- A new region has not been timed over a link of known speed. With no delay, 1.1 GB filled all three nodes in 7.5 s, and the booking's p99 was 26 ms. That is one run on five busy cores, at under half of the usual load.
