@@ -25,6 +25,7 @@ from waypoint._clock import Clock
 from waypoint._io import finish
 from waypoint._region import Region
 from waypoint._resp import Word, encode
+from waypoint.django import _turn
 from waypoint.django.cache import WaypointCache
 from waypoint.django.sessions import SessionStore
 from waypoint.testing import Fake
@@ -151,6 +152,25 @@ def test_an_increment_from_afar_gets_its_turn(cluster: Cluster, session: Session
         finally:
             done.set()
     assert home.incr("hits", 0) == 3 + sum(count.result() for count in counts)
+
+
+def test_a_later_caller_does_not_end_an_earlier_ones_turn(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_turn, "_LONGEST_MS", 3_600_000)
+    name = cache.make_key("queue")
+    plea = name + "\0turn"
+    with _turn.Turn(cache.client, name) as earlier:
+        cache.client.get(plea)  # time passes
+        with _turn.Turn(cache.client, name) as later:
+            later.lost()
+            its_own = cache.client.get(plea)
+            earlier.lost()
+            held = cache.client.get(plea)
+            assert its_own and held and held != its_own
+            later.lost()
+        with _turn.Turn(cache.client, name) as latest:
+            latest.lost()
+        assert cache.client.get(plea) == held
+    assert cache.client.get(plea) is None
 
 
 def test_servers_may_be_listed_with_spaces() -> None:

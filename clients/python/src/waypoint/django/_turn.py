@@ -9,6 +9,7 @@ from ..errors import WaypointError
 
 _PATIENCE = 0.02  # of a caller that keeps losing
 _LONGEST = 0.75  # of a plea, and of a newcomer's wait: a few trips between any two regions
+_LONGEST_MS = round(_LONGEST * 1000)
 _POLL = 0.005
 
 
@@ -16,11 +17,13 @@ class Turn:
     """A caller that keeps losing sets a second key, its plea, and newcomers wait while that is there.
 
     Those already under way go on, and one of them wins each race, so all soon end. No value depends on the plea.
+    It says when its caller began, and the earliest keeps it. Otherwise slow callers at home would take turns to end it.
     """
 
     def __init__(self, client: Client, name: str) -> None:
         self._client, self._name = client, name
         self._plea = name + "\0turn"  # it has the key's prefix, and so its home
+        self._began = b"%020d" % time.time_ns()
         self._plead_at = 0.0
         self._pleaded = False
 
@@ -30,7 +33,7 @@ class Turn:
     def __exit__(self, *_: object) -> None:
         if self._pleaded:
             with suppress(WaypointError):  # it expires
-                self._client.delete(self._plea)
+                self._client.do(self._plea, "DELIFEQ", self._began)
 
     def wait(self) -> bytes | None:
         """Returns the key's value as this region has it."""
@@ -44,6 +47,17 @@ class Turn:
 
     def lost(self) -> None:
         if time.monotonic() > self._plead_at:
-            self._pleaded = True
             with suppress(WaypointError):
-                self._client.set(self._plea, b"", _LONGEST)
+                self._plead()
+
+    def _plead(self) -> None:
+        expected = self._began if self._pleaded else None
+        found = self._set_plea(b"IFEQ", expected) if expected else self._set_plea(b"NX")
+        self._pleaded = found is None or found >= self._began
+        if self._pleaded and found != expected:
+            self._set_plea()
+
+    def _set_plea(self, *condition: bytes) -> bytes | None:
+        """Returns the plea that was there."""
+        found: bytes | None = self._client.do(self._plea, "SET", self._began, *condition, "GET", "PX", _LONGEST_MS)
+        return found
