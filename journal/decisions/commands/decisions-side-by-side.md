@@ -49,6 +49,8 @@ The scripts took two trips because a connection's first input of over 4 KiB is r
 
 A connection has one run under way at a time, of at most 512 keys. In a profile, scripts took 31% of the nodes' time, and about two thirds of that went into making each run's interpreter and its `redis` table.
 
+Calls of `redis.call` now skip that table, which took a short script from 179 allocations to 115, and making the interpreter is 5.5% of the nodes' time. The rate is still a fifth of Valkey's with 100 callers, and a third with 1,000: 11,800 to 15,800 against 50,000 to 78,000, and 22,000 to 26,000 against 65,000 to 73,000, on three busy cores. The client and the nodes take turns, so a half needs several runs under way on one connection.
+
 In the same runs a lone plain `SET` took 0.5 ms. A `DEL` took as long for a free key, 0.8 ms in a cluster of one region, and 1.4 ms in the home of one of three, where it also polls.
 
 ## A wrong guess

@@ -1,7 +1,7 @@
 # Large collections
 
 - About: a head and B+ trees of pages, as ordinary records that only deciders write
-- State: current
+- State: open
 - Test: `TestSchedulesWithLargeCollections`, `TestPagesShowWithTheirHeadAtEveryView`, `TestRandomCommandsOnTinyPagesMatchValkeys`
 
 ## The problem
@@ -55,3 +55,41 @@ A head can end by `SET`, by a blind `DEL`, by expiry or by a loss, and on a free
 ## Export and import
 
 A row still has the whole stored form. An export reads it in parts of 256 KiB at its view, and starts again if two replicas show different heads. An import stages parts under a reserved key, and one `PUT` moves the head. A second user key would have shown in listings, and a key such as `a}b` shares its tag with no other.
+
+## Figures
+
+The goal was to stay within twice Valkey's time, with two replicas and `WAIT 1`. **It is missed.** The table has Valkey's rate divided by Waypoint's, in three runs with 16 callers on three cores. The machine's load average was 22 to 90, and a run on a quiet machine ran out of time, so single figures mean little.
+
+| members | `ZINCRBY` | `ZADD` to a far score | `HSET` | `ZREVRANK` |
+| --- | --- | --- | --- | --- |
+| 100 | 2.2, 1.9, 3.1 | 2.3, 2.4, 2.2 | 2.3, 2.6, 1.6 | 2.8, 1.9, 2.6 |
+| 10,000 | 4.3, 3.9, 5.6 | 4.2, 3.4, 4.1 | 2.5, 3.9, 2.6 | 4.0, 2.5, 4.8 |
+| 1,000,000 | 2.4, 2.7, 2.9 | 3.8, 2.7, 3.7 | 3.1, 1.0, 2.3 | 3.0, 2.1, 2.9 |
+
+At a million, the command itself took 10% of the nodes' time for `HSET` and 19% for `ZREVRANK`, and system calls 36% and 42%. So most of the gap is the trips: a plain read waits for a peer's report, and a decision takes two more. An `HSET` writes 440 bytes of pages, a `ZINCRBY` by one 980, and a move to a far score 3,600.
+
+The other goal was to hold a node for under 10 ms. These are the longest waits of another key's reader, in two runs.
+
+| meanwhile | ms |
+| --- | --- |
+| nothing | 0.6, 1.2 |
+| a copy to a wiped node | 7.9, 3.1 |
+| an export | 5.1, 6.9 |
+| scans of 256 KiB | 8.8, 9.6 |
+| ranges of 40,000 members with scores | 26, 21 |
+| a delete and an expiry, and the 5 s after them | 30, 23 |
+| an import | 25, 28 |
+
+Such a range takes 10 ms to build, and is built again once it has room. One step of dropping pages took at most 1.7 ms on the heap, so the wait after a delete is not explained. The return of memory and the journal's compaction are the suspects.
+
+Once, under a load average of 60, a fill was refused at 947,300 members. The error was not kept. Two later fills had no refusal, and one had a wait of 198 ms.
+
+## Checks
+
+`simulate -collections` keeps ledgers in hashes, sorted sets and lists with pages of 12 bytes, and renames and rebuilds them. It ends by requiring that every page goes. Of 5,300 schedules, one got `BUSY` while a replica restarted, which was not traced. `mutants pages` has 14 flaws. Schedules catch three and a story three; the rest need a batch to be split, and have tests of their own. The witness has a sorted set and a hash with pages. It caught a batch that left out a page, but not a name that collections share, while those got pages only from their 40th item.
+
+## Open
+
+- Pages are not compressed.
+- The Go client's fake still stops at 1 MiB.
+- A plain read on a node with no replica reads twice, and each may wait for 100 ms.
