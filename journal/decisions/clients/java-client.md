@@ -27,10 +27,15 @@ With the nearest node stopped for 300 ms, twelve times, four threads' slowest re
 
 The target was twice Jedis's, with 64 threads that block. `bench/java/compare.sh` runs each in turn against one node of three. One call in ten is a write, values have 200 bytes, and every answer is checked. Jedis has a connection for each thread.
 
-| the client's cores | its calls for each core | Jedis's | ratio |
-| --- | --- | --- | --- |
-| 1 | 77,000 and 99,000 | 39,000 and 45,000 | 2.0 and 2.2 |
-| 4 | 38,000 and 48,000 | 28,000 and 30,000 | 1.4 and 1.6 |
+**The target is missed.** These are six turns on a quiet machine with 32 cores, at 855fb9a6, in thousands of calls for each second of CPU. Each had 6 s to warm up, which may be short for one core.
+
+| the client's cores | this client | Jedis | ratio in each turn | median |
+| --- | --- | --- | --- | --- |
+| 1 | 64 to 92 | 38 to 49 | 1.57, 1.85, 1.88, 1.74, 2.08, 2.25 | 1.9 |
+| 2 | 43 to 62 | 34 to 42 | 1.22, 1.15, 1.40, 1.46, 1.60, 1.73 | 1.4 |
+| 4 | 40 to 55 | 27 to 30 | 1.42, 1.59, 1.77, 1.87, 1.62, 1.86 | 1.7 |
+
+What stands in the way is that a blocking call parks its thread once, with any client. Pipelining saves only Jedis's system calls.
 
 A profile of the first design had 62% of its time in the kernel, nearly all of it for parking and waking. The loop woke each caller as it read the reply, and lost its core to that caller in three calls of four. Callers now wake each other. These are thousands of calls for each second of CPU, from two runs of each on a quiet machine with 32 cores; a third pair ran out of time on a crowded host:
 
