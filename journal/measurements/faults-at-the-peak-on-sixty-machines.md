@@ -26,3 +26,16 @@ Hosts took 0.14 to 0.20 cores of the mean machine, and 0.33 in the jump. Every g
 | one machine in each region keeps a quarter of its CPU, and 13 s later a neighbour of one is killed | 614 / 11,534 | **7,671** | 7.7% | 6,522 of those were bystanders, and 870 of them were in regions with no kill. Replication lagged by 21 s, and no replica moved away. |
 
 Pure overload is handled: only new sessions are turned away. **A starved machine is not.** From its first second, some writes took 3 s to show in other regions, so bookings that changed region were aborted.
+
+## At feaeda35
+
+By then [a starved replica yields](../decisions/repair/a-starved-replica-yields.md). These ran on other machines, whose hosts took 0.17 to 0.21 cores, after the second turn of [the main job](a-shorter-tail-on-sixty-machines.md). Every generator reported, and no answer was wrong. The cut, the jump and the halved CPU were not run again.
+
+| case | booking p50 / p99, ms | aborted | bookings turned away | what else |
+| --- | --- | --- | --- | --- |
+| a control | 403 / 1,671 | 0 | 0.2% | |
+| one key gets half of the reads | 479 / 2,015 | 0 | 0.8% | Bystanders' p99 is 1.2 times the control's. **145,000 other sessions were turned away.** |
+| a machine is wiped | 459 / 2,277 | 0 | 0.4% | In the 5 s around it, bystanders' p99 was 1.1 times the control's, and there were **1,517 refusals**, new sessions included. |
+| a quarter of the CPU, and then a kill | 508 / 7,537 | **60** | 6.6% | 2 were bystanders. All but one were aborted in the first seconds of starving, and none in the 5 s around the kill. Bystanders' p99 is 1.25 times the control's. |
+
+A build in between, on a third set of machines, aborted 4 in the last case, all as the cluster was being stopped. So a starved machine now harms little but its own callers, whose bookings take 10 s and more. The two bystanders are not traced.

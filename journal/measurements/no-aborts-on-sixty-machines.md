@@ -1,8 +1,10 @@
 # No aborts on sixty machines
 
 - About: the main job at full size once clients leave starved machines and a write takes three messages, and where its time goes
-- State: open
+- State: replaced
 - Commit: 308e500d
+
+[Later runs](a-shorter-tail-on-sixty-machines.md) have replaced these.
 
 The cluster now carries 4.3 to 4.4 million operations a second, as the bare one does. **No booking was aborted in any run:** healthy, roaming, with a hot key, or with a machine paused or killed. No answer was wrong. **The targets for CPU and for the p99 are still missed.**
 

@@ -168,3 +168,36 @@ func TestAWriteWaitsForAStarvedReplicaThatItNeeds(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyNodeAnswersBesideAStarvedReplicaAndRefusesInTimeBesideAPausedOne(t *testing.T) {
+	for name, paused := range map[string]bool{"starved": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			flow(t, []int{4}, asItIs, func(w *world) {
+				entry, healthy := w.seatEntry()
+				others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == entry || m == healthy })
+				w.crashFor(others[1], 10*second)
+				if paused {
+					w.pauseFor(others[0], 10*second)
+				} else {
+					defer w.starve(others[0], hunger{gap: 4 * ms, near: 130 * ms})()
+				}
+				entry.node.ShareRounds(12 * ms)
+				defer entry.node.ShareRounds(0)
+				var ops []*gateway.Op
+				for i := range 400 {
+					if read := entry.together(gateway.Op{Keys: [][]byte{seat, []byte("other")}}); i >= 100 {
+						ops = append(ops, read...)
+					}
+					w.runFor(5 * ms)
+				}
+				if !paused {
+					w.expectAll(ops, "free")
+					return
+				}
+				if w.runFor(readWithin); slices.ContainsFunc(ops, func(op *gateway.Op) bool { return !op.Refused() }) {
+					w.failf("a read was answered, or still waits")
+				}
+			})
+		})
+	}
+}

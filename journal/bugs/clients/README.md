@@ -2,7 +2,7 @@
 
 # Bugs: clients and middleware
 
-95 entries of [the journal](../../README.md).
+96 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -17,6 +17,7 @@
 | [Django's `get_or_set` erased a stored value](a-default-that-was-a-fill.md) | a `get_or_set` that erased a value | fixed for constants |
 | [FastAPI's dependencies wrote after the response](a-dependency-that-ends-late.md) | FastAPI's writes after the response | open |
 | [A dependency's delete was refused after its commit](a-dependencys-delete-was-refused.md) | `LATEWRITE` after a commit | open |
+| [A far increment lost its plea to slow callers at home](a-far-increment-loses-its-plea.md) | Django's `incr` from another region starved when calls at home took 20 ms | fixed |
 | [A flush went round the Go middleware](a-flush-round-the-middleware.md) | a 402 that arrived as 200 | fixed |
 | [A later generator got a freed one's session](a-freed-generators-session.md) | a Python generator at a freed one's address | replaced by [python-never-guesses](../../decisions/clients/python-never-guesses.md) |
 | [A gateway's token grew with each restart](a-gateways-token-grew.md) | remnants that nothing removed | fixed in part |

@@ -2,7 +2,7 @@
 
 # Bugs: recovery and membership
 
-130 entries of [the journal](../../README.md).
+133 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -36,6 +36,7 @@
 | [A later recovery let a lost history through](a-lost-history-and-a-later-recovery.md) | a token that nobody judged | open |
 | [A merge in the Go client hid a lost history](a-merge-in-the-go-client.md) | a merge that hid a lost history | fixed |
 | [Two cut-off voters that took back a scope](a-minority-and-the-scopes.md) | cut-off voters that took back a scope | fixed |
+| [A needless LOST after many crashes](a-needless-lost-after-many-crashes.md) | one schedule of about 30,000 gives LOST to a session although no acknowledged write was destroyed | open |
 | [A Node.js write took a new ID after it had been passed](a-passed-write-and-a-leap.md) | a Node.js write that beat a later one | fixed, but for leaps of a minute |
 | [A planned restart ended every stream](a-planned-restart-that-ended-streams.md) | `LOST` after `restart --together` | fixed |
 | [`region add` returned before the region had the data](a-region-added-too-soon.md) | what `region add` waits for | fixed |
@@ -52,6 +53,7 @@
 | [A key that a change of scope left behind](a-retirement-amid-a-change-of-scope.md) | a key that a change of scope left behind | fixed |
 | [A retirement was reported before it was saved](a-retirement-that-was-not-saved.md) | a retired region that came back | fixed |
 | [A Celery retry believed a decision that had been undone](a-retry-and-an-undone-decision.md) | a Celery retry that believed a released hold | fixed, but for scripts |
+| [A roll call that keeps restarting](a-roll-call-that-keeps-restarting.md) | after a loss, a group can stay at `awaits nodes` though every node answers | open |
 | [A roll kept a broken pod](a-roll-that-kept-a-broken-pod.md) | Kubernetes with a spare, after a bad change | fixed |
 | [A scope in a new region was called retired](a-scope-in-an-unknown-region.md) | a scope that was called abandoned | fixed |
 | [A scope's dead region stalled the healthy ones](a-scopes-dead-region.md) | holding the floor back, so that one death stalls nobody | open |
@@ -59,6 +61,7 @@
 | [A snapshot that took a live node's name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
 | [Celery's soft time limit sent a retry with an old token](a-soft-limit-during-a-send.md) | a Celery retry with an old token | fixed |
 | [A stand-in that was not secure](a-stand-in-that-was-not-secure.md) | a token took a stamp that no disk had, and was refused after a loss of power | fixed |
+| [A starved network after a kill](a-starved-network-after-a-kill.md) | a machine so starved that its virtual network falls behind stops the groups that a crash has left to it | open |
 | [A write that never left aborted its stream](a-stream-beside-an-unsent-write.md) | a stream that an outage aborted | fixed in part |
 | [A planned retirement refused syncs, and ended streams](a-sync-beside-a-retirement.md) | a planned retirement refused syncs, and ended streams | fixed |
 | [A takeover that broke off emptied a shard](a-takeover-that-broke-off.md) | a lost disk amid a fence | fixed |

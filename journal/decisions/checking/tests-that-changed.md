@@ -785,7 +785,7 @@ An independent model read every change to an existing test, to the simulator and
 | change | verdict |
 | --- | --- |
 | Reads end at 100 ms again (b86700ac) | **The promise is back.** The longer wait and the cap on an answered read's `TokenWait` are gone. A refused read still reports at most 88 ms, as at a58caa59. |
-| Three stories replace `TestABusyNodeWaitsForAStarvedReplicasReportsButNotForAPausedOnes` | **Stricter in time, but narrower.** Two fail if the floor does not trail, and one if a held read may outlast its deadline. None has a busy node whose reads must all be answered at the first try, or refused in time beside a paused replica. The old story has both, passes unchanged, and should come back. |
+| Three stories replace `TestABusyNodeWaitsForAStarvedReplicasReportsButNotForAPausedOnes` | **Stricter in time, but narrower.** Two fail if the floor does not trail, and one if a held read may outlast its deadline. None has a busy node whose reads must all be answered at the first try, or refused in time beside a paused replica. The old story has both, and is back as `TestABusyNodeAnswersBesideAStarvedReplicaAndRefusesInTimeBesideAPausedOne`. |
 | `TestVouchesOutliveTheDisksOfBothPeers` (e1a36288) | Stricter: the write must survive a loss of power too. It fails if the end of the log is not kept. The new story of `sync = "always"` fails without its rule. |
 | `TestARestoreUndoesNoDeleteThatIsOnItsWay` and `TestANewClusterTakesExportsOfAnyAgeThoughItEvictsAndIsCut` (b79e607b) | **Narrower, with the product.** An import can no longer begin in a cut, so both begin it first, and count its first row. The other assertions are the same. But their deletes now follow the import's start, so rows that were dated by that start would pass. We tried the old order by hand: the import waited for the healing, and undid no delete or set. |
 | `TestARestoreNamesARowThatAnIncrementHasEqualled` resumes decisions | As strict. Its next decision needs that. |

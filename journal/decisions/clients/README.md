@@ -2,7 +2,7 @@
 
 # Decisions: clients
 
-30 entries of [the journal](../../README.md).
+31 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -20,6 +20,7 @@
 | [Silence and slowness in the Go client](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
 | [Handles in Node.js, and streams without trailers](handles-in-nodejs.md) | why Node.js calls go through a handle | current |
 | [A message's ID fixes the write's version](ids-from-messages.md) | making a redelivery the same write | replaced in part by [servers-stamp-messages](../protocol/servers-stamp-messages.md) |
+| [The Java client](java-client.md) | one I/O thread, sessions that no thread inherits, the container's own buffer, and how Spring's `put` is told from a fill | current |
 | [Keeping clients off a node that cannot serve](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
 | [Clients leave a starved machine](leaving-a-starved-machine.md) | how clients find that their nearest server's machine is starved, and where they go | current |
 | [Why the Go client is not a module of its own](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |

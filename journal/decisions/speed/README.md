@@ -2,7 +2,7 @@
 
 # Decisions: speed and overload
 
-47 entries of [the journal](../../README.md).
+50 entries of [the journal](../../README.md).
 
 | entry | about | state |
 | --- | --- | --- |
@@ -10,8 +10,11 @@
 | [What a call costs at its entry node, step by step against the bare cluster](a-calls-way-through-its-entry-node.md) | the short path from the client's socket to a replica and back: what was cut, what was tried in vain, and why it stays at twice the bare cluster's | open |
 | [A crowd of new connections](a-crowd-of-new-connections.md) | thousands connect to a new process | open |
 | [A preload keeps a fixed number of writes in flight](a-fixed-window-for-preloads.md) | why loading 20 million keys took 362 s, and takes 67 | current |
+| [A glance at a settled value, and what else a cold call pays for](a-glance-at-a-settled-value.md) | most reads skip the view and the standing; five ways to spare cold memory that gained nothing; why the usual call has no small type | open |
+| [A node that overruns its round goes straight on](a-node-that-overruns-goes-on.md) | four ways to time a crowded machine's rounds and packets, compared within one run on sixty machines | current |
 | [A short path for writes](a-short-path-for-writes.md) | the usual write from the client to its coordinator's log, and back | current |
 | [A node that stutters or crawls](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
+| [On a starved machine, the service goes before nodes that can be spared](a-starved-machines-service-goes-first.md) | why the slowest machines' own bookings set the p99, and how nodes that yield give them processors | open |
 | [A sudden peak collapsed a region](a-sudden-peak.md) | a collapse that the gate cannot see; the lobby, the budget for resends, and when to leave a relay | open |
 | [A window for a hot tag](a-window-for-a-hot-tag.md) | reads of one hash tag wait at their entry node, in a window that follows the replicas' speed | current |
 | [A generator that is behind makes no goroutine for an arrival](arrivals-wait-in-line.md) | why a starved generator spent up to 16 times as much on an operation | current |

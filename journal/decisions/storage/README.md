@@ -23,7 +23,7 @@
 | [Flow control by headroom](headroom.md) | slowing writers before memory fills | open |
 | [Images](images.md) | checkpoints and copies as files of records, which a start loads on every core | current |
 | [The journal on disk: write(2), chained checksums and a witness](journal-on-disk.md) | appending, and proving a journal whole | current, but appends go to [a mapped tail](a-tail-for-the-journal.md) |
-| [Large collections](large-collections.md) | a head and B+ trees of pages, as ordinary records that only deciders write | current |
+| [Large collections](large-collections.md) | a head and B+ trees of pages, as ordinary records that only deciders write | open |
 | [Large replies and half-sent commands](large-replies.md) | the memory that large replies take | current |
 | [Large writes and the bound on resident memory](large-writes.md) | the memory that large writes take | open |
 | [One record and one merge](one-record-and-one-merge.md) | which record of a key wins, and what a record stores | current |
