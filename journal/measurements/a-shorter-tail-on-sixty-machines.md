@@ -31,7 +31,7 @@ It is that of [the short path's runs](the-short-path-on-sixty-machines.md#method
 | with `--roam`, for 20 s: p50 / p99 | 659 / 1,622; 676 / 1,810 | 481 / 1,458 | |
 | a machine is killed: bystanders' p99 before, and in the 5 s around it | 1,597; 1,630, with no abort | | 1.5 times: met |
 
-A roaming hop's next host now [rotates by the clock](a-bookings-calls-traced.md), where it was drawn at random. That makes the generators' own handoffs cheaper, so the roaming figures cannot be compared with earlier ones.
+A roaming hop's next host now [rotates by the clock](../decisions/checking/cheaper-handoffs.md), where it was drawn at random. That makes the generators' own handoffs cheaper, so the roaming figures cannot be compared with earlier ones.
 
 On two other sets of machines, builds with most of these changes had a p50 of 350 to 460 ms, at 20.4 to 21.5 µs. The bare cluster did not run beside them. So the machines move a figure by more than these changes did.
 
